@@ -126,7 +126,7 @@ final class LegacyDirectories {
         record.departed(),
         namesViewGenerations ? record.formerArchiveMembers() : List.of(),
         Lineage.UNRECORDED,
-        SoleVoters.NONE);
+        new SoleVoters(false, false));
   }
 
   private static void copyArchive(Archive source, SimulatedDisk disk) throws IOException {

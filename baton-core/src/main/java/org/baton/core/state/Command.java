@@ -176,6 +176,9 @@ public sealed interface Command {
 
   record CancelView(long revision) implements Command {}
 
+  /** The only voter of {@code revision} leaves. See {@link Durability#isSealed}. */
+  record SealView(long revision) implements Command {}
+
   /** Enough members have synced {@code revision}, and {@code change} leads to its prepared view. */
   record CommitView(long revision, ChangeView change, long durableIndex) implements Command {
     @Override

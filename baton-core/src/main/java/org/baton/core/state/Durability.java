@@ -81,6 +81,11 @@ public record Durability(
             && other.views().stream().anyMatch(exceedsRecoveredIndex));
   }
 
+  /** Tells whether the last member has left, so that this generation gets no further view. */
+  public boolean isSealed() {
+    return established && !record.soleVoters().isUnsealed();
+  }
+
   public Optional<DurableView> getPreparedView() {
     return prepared ? Optional.of(record.views().getLast()) : Optional.empty();
   }

@@ -39,7 +39,7 @@ final class DurabilityEditor {
   }
 
   void prepareView(Command.PrepareView command, Membership membership) {
-    if (state == null || command.revision() != state.getRevision()) {
+    if (state == null || command.revision() != state.getRevision() || state.isSealed()) {
       return;
     }
     Map<Long, Peer> known = new HashMap<>();
@@ -109,6 +109,21 @@ final class DurabilityEditor {
     return next;
   }
 
+  /** Cancels a prepared view, and permits no other. */
+  void sealView(long revision, Membership membership) {
+    if (state != null && revision == state.getRevision()) {
+      ViewRecord sealed = state.record().revise(membership, state.getBaseViews(), true);
+      state =
+          new Durability(
+              state.archiveSize(),
+              state.restart(),
+              state.established(),
+              sealed,
+              false,
+              state.nomineeIds());
+    }
+  }
+
   void nominate(Command.Nominate command) {
     if (state != null && command.replacedIds().equals(state.nomineeIds())) {
       state =
@@ -133,7 +148,7 @@ final class DurabilityEditor {
             current.archiveSize(),
             current.restart(),
             established,
-            current.record().revise(membership, views),
+            current.record().revise(membership, views, false),
             prepared,
             current.nomineeIds());
   }

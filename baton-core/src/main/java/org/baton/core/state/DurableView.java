@@ -25,6 +25,11 @@ public record DurableView(
     long minIndex,
     long minRevision,
     Map<Long, Long> directoryIds) {
+  DurableView withVoters(List<Peer> members) {
+    return new DurableView(
+        members, archiveMembers, generation, minIndex, minRevision, directoryIds);
+  }
+
   public static List<Long> listIds(List<Peer> members) {
     return members.stream().map(Peer::id).toList();
   }

@@ -1,52 +1,23 @@
 package org.baton.core.state;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * What a group remembers about views of one member. Such a view restarts from one directory, which
- * cannot tell whether it is an old copy.
+ * What a group permits in a view of one member. Its only directory cannot tell whether it is an old
+ * copy, after which the member admitted others.
  *
- * @param addresses where the voters of the first and of the latest such views ran
- * @param needsSecondCopy the group has had several archives since its founding or its last forced
- *     restart, so a sole voter takes no sends or swaps
+ * @param addresses empty. It only keeps the position of a stored field
+ * @param needsSecondCopy {@code archiveMembers} is not 1, so a sole voter takes no sends or swaps
+ * @param isUnsealed another view may follow this record's. False once the last member has left, and
+ *     in the records of release 0.3.0 and earlier
  */
-public record SoleVoters(List<String> addresses, boolean needsSecondCopy) {
-  public static final SoleVoters NONE = new SoleVoters(List.of(), false);
+public record SoleVoters(List<String> addresses, boolean needsSecondCopy, boolean isUnsealed) {
+  public static final SoleVoters NONE = new SoleVoters(false, true);
 
   public static final String SWAP_REFUSAL =
-      "a group that shrinks to one member has no second copy of a swap; repeat the request once a second member has joined";
+      "a group of one member has no second copy of a swap; repeat the request once a second member has joined";
 
-  private static final int MAX_ADDRESS_COUNT = 32;
-
-  /** Returns the state after a forced restart, by which an operator accepts a single copy. */
-  public SoleVoters allowSingleCopy() {
-    return new SoleVoters(addresses, false);
-  }
-
-  /** The first address never expires. A record of release 0.2.0 or earlier lacks it. */
-  public SoleVoters withFounderAddress(String address) {
-    return new SoleVoters(
-        Stream.concat(Stream.of(address), addresses.stream())
-            .distinct()
-            .limit(MAX_ADDRESS_COUNT)
-            .toList(),
-        needsSecondCopy);
-  }
-
-  SoleVoters requireSecondCopy() {
-    return new SoleVoters(addresses, true);
-  }
-
-  SoleVoters addCommittedView(DurableView view) {
-    List<String> next = new ArrayList<>(addresses);
-    if (view.voters().size() == 1 && !next.contains(view.voters().getFirst().address())) {
-      next.add(view.voters().getFirst().address());
-    }
-    if (next.size() > MAX_ADDRESS_COUNT) {
-      next.remove(1);
-    }
-    return new SoleVoters(List.copyOf(next), needsSecondCopy || view.archiveMembers().size() > 1);
+  public SoleVoters(boolean needsSecondCopy, boolean isUnsealed) {
+    this(List.of(), needsSecondCopy, isUnsealed);
   }
 }

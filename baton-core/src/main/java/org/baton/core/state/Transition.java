@@ -47,6 +47,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         }
         case Command.PrepareView prepare -> views.prepareView(prepare, membership);
         case Command.CancelView cancel -> views.cancelView(cancel.revision(), membership);
+        case Command.SealView seal -> views.sealView(seal.revision(), membership);
         case Command.Nominate nomination -> views.nominate(nomination);
         case Command.ReportSync _, Command.Credit _, Command.Barrier _, Command.MarkRecord _ -> {}
         case Command.RecordDelegate takeover -> {

@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,22 +61,40 @@ public record ViewRecord(
         && views.stream().anyMatch(view -> isOwnView(view) && view.voters().size() == 1);
   }
 
-  /**
-   * Returns the voter of the committed view, if the group has shrunk to one that needs a second
-   * copy.
-   */
-  public Optional<Peer> findSoleVoter() {
-    return views.stream()
-        .findFirst()
-        .map(DurableView::voters)
-        .filter(it -> it.size() == 1 && soleVoters.needsSecondCopy())
-        .map(List::getFirst);
+  /** See {@link #addWitness}. The directory of such a view equals an old copy of itself. */
+  public boolean needsForcedRestart() {
+    return soleVoters.needsSecondCopy() && views.stream().anyMatch(it -> it.voters().size() == 1);
   }
 
-  public Set<String> listAbsentSoleVoterAddresses() {
-    Set<String> addresses = new LinkedHashSet<>(soleVoters.addresses());
-    listVoters().forEach(it -> addresses.remove(it.address()));
-    return addresses;
+  /**
+   * Returns this record as a restart counts it. A sealed view of one gets a second voter, the
+   * witness: the last member that archived beside it. Every restart of that view is then on two
+   * directories, of which either exposes an old copy of the other.
+   */
+  public ViewRecord addWitness() {
+    if (soleVoters.isUnsealed() || !needsForcedRestart() || views.getFirst().voters().size() > 1) {
+      return this;
+    }
+    Peer voter = views.getFirst().voters().getFirst();
+    // A member record of format 3 has no former archive members.
+    Stream<Peer> witness =
+        Stream.of(formerArchiveMembers, departed)
+            .flatMap(it -> it.reversed().stream())
+            .filter(it -> !it.address().equals(voter.address()))
+            .limit(1);
+    List<DurableView> newViews = new ArrayList<>(views);
+    newViews.set(0, views.getFirst().withVoters(Stream.concat(Stream.of(voter), witness).toList()));
+    return new ViewRecord(
+        groupId, version, epoch, newViews, departed, formerArchiveMembers, lineage, soleVoters);
+  }
+
+  /** See {@link #addWitness}. */
+  public Optional<Peer> findWitness() {
+    return views.stream()
+        .findFirst()
+        .filter(it -> soleVoters.needsSecondCopy() && it.archiveMembers().size() == 1)
+        .filter(it -> it.voters().size() == 2)
+        .map(it -> it.voters().getLast());
   }
 
   private boolean isOwnView(DurableView view) {
@@ -171,7 +190,10 @@ public record ViewRecord(
         .toList();
   }
 
-  /** See {@link SoleVoters#needsSecondCopy}. */
+  /**
+   * See {@link SoleVoters#needsSecondCopy}. Release 0.3.0, the first with a lineage, left it unset
+   * only where no member had archived beside the sole voter.
+   */
   public ViewRecord requireSecondCopy() {
     return new ViewRecord(
         groupId,
@@ -181,10 +203,10 @@ public record ViewRecord(
         departed,
         formerArchiveMembers,
         lineage,
-        soleVoters.requireSecondCopy());
+        new SoleVoters(true, !lineage.equals(Lineage.UNRECORDED)));
   }
 
-  ViewRecord revise(Membership membership, List<DurableView> newViews) {
+  ViewRecord revise(Membership membership, List<DurableView> newViews, boolean seals) {
     Version next = new Version(version.generation(), version.revision() + 1);
     Set<Peer> former = new LinkedHashSet<>(formerArchiveMembers);
     former.addAll(listArchiveMembers());
@@ -197,10 +219,6 @@ public record ViewRecord(
         selectDeparted(membership.departures()),
         former.stream().skip(Math.max(former.size() - MAX_FORMER_ARCHIVE_COUNT, 0)).toList(),
         lineage,
-        newViews.stream()
-            .findFirst()
-            .filter(this::isOwnView)
-            .map(soleVoters::addCommittedView)
-            .orElse(soleVoters));
+        new SoleVoters(soleVoters.needsSecondCopy(), !seals));
   }
 }

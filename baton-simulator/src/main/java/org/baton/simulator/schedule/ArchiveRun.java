@@ -1,5 +1,7 @@
 package org.baton.simulator.schedule;
 
+import java.util.Collections;
+import org.baton.api.Peer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +23,7 @@ import org.baton.simulator.platform.Trace;
 
 /**
  * The steps of a run with disks. After each period of faults, the group must recover without an
- * operator, unless a view has lost its only directory. A period damages one directory at most, so
+ * operator, unless its last view had one member. A period damages one directory at most, so
  * nothing may be lost.
  */
 final class ArchiveRun {
@@ -36,6 +38,7 @@ final class ArchiveRun {
   private final ClusterSettings.Archive archive;
   private final SeededRandom random;
   private Optional<FaultyDirectory> faultyDirectory = Optional.empty();
+  private Optional<AnswerPoller> poller = Optional.empty();
   private boolean hasSmallDisks;
 
   ArchiveRun(Cluster cluster, RunSettings settings) {
@@ -48,6 +51,7 @@ final class ArchiveRun {
 
   /** {@code otherFaults} starts the load, and runs the swaps and the faults that need no disk. */
   void run(Runnable otherFaults, AnswerPoller poller) {
+    this.poller = Optional.of(poller);
     // Disk faults last longer than the others, because one restart can take seconds.
     cluster.schedule(0, createSchedule(settings.duration().multipliedBy(3))::start);
     otherFaults.run();
@@ -244,7 +248,7 @@ final class ArchiveRun {
     faults.liftAll();
     // The fault log could not tell whom a crash hit if its successor started at the same time.
     cluster.runFor(Duration.ofMillis(1));
-    cluster.runUntil(this::startAllNodes, RESTART_TIMEOUT);
+    awaitRestart();
     faultyDirectory.ifPresent(this::repairSoleVoter);
     new ProgressCheck(cluster).awaitConvergence();
   }
@@ -259,9 +263,40 @@ final class ArchiveRun {
         faults.crash(directory.getOwner(), false);
         cluster.runFor(Duration.ofMillis(10));
         cluster.getDirectories().restoreDirectory(directory.getOwner(), backup);
-        cluster.runUntil(this::startAllNodes, RESTART_TIMEOUT);
+        awaitRestart();
       }
     }
+  }
+
+  private void awaitRestart() {
+    if (!cluster.runUntil(this::startAllNodes, RESTART_TIMEOUT)) {
+      cluster.listRunning().stream()
+          .filter(it -> hasLongestArchive(it) && isLosslessForceDue(it))
+          .findFirst()
+          .ifPresent(
+              founder -> {
+                cluster.getTotals().add("checks", "unsealed_view_is_forced", 1);
+                poller.ifPresent(AnswerPoller::stop);
+                faults.forceRestart(founder);
+                cluster.runUntil(this::startAllNodes, RESTART_TIMEOUT);
+              });
+    }
+  }
+
+  /** Tells whether a view of one was not sealed, and the directories have all of its messages. */
+  private boolean isLosslessForceDue(SimulatedMember founder) {
+    long lastIndex = founder.getStatus().archive().pendingRestart().orElseThrow().lastIndex();
+    List<Peer> soleVoters =
+        FaultyDirectory.findHighestRecord(cluster)
+            .filter(it -> it.soleVoters().isUnsealed() || it.formerArchiveMembers().isEmpty())
+            .map(FaultyDirectory::listSoleVoters)
+            .orElse(List.of());
+    return archive.memberCount() != 1
+        && !soleVoters.isEmpty()
+        && cluster.getIncarnations().stream()
+            .map(SimulatedMember::getApplication)
+            .filter(it -> !Collections.disjoint(it.getView().members(), soleVoters))
+            .allMatch(it -> it.getLastIndex() <= lastIndex);
   }
 
   /** A member that has left, or is about to, may have a directory that the restart needs. */

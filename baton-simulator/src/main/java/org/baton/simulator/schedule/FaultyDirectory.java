@@ -99,22 +99,28 @@ final class FaultyDirectory {
   }
 
   private boolean isSoleVoter() {
-    return cluster.getMembers().stream()
-        .flatMap(member -> readRecord(member).stream())
-        .reduce((first, second) -> second.version().isAfter(first.version()) ? second : first)
-        .stream()
-        .flatMap(record -> record.views().stream())
-        .anyMatch(
-            view ->
-                view.voters().stream()
-                    .map(Peer::address)
-                    .toList()
-                    .equals(List.of(getOwner().getSelf().address())));
+    return findHighestRecord(cluster).stream()
+        .flatMap(record -> listSoleVoters(record).stream())
+        .anyMatch(it -> it.address().equals(getOwner().getSelf().address()));
   }
 
-  private Optional<ViewRecord> readRecord(SimulatedMember member) {
+  static Optional<ViewRecord> findHighestRecord(Cluster cluster) {
+    return cluster.getMembers().stream()
+        .flatMap(member -> readRecord(cluster, member).stream())
+        .reduce((first, second) -> second.version().isAfter(first.version()) ? second : first);
+  }
+
+  /** Includes a sealed view's only archive, beside which a restart has recorded its witness. */
+  static List<Peer> listSoleVoters(ViewRecord record) {
+    return record.views().stream()
+        .filter(view -> view.voters().size() == 1 || record.findWitness().isPresent())
+        .map(view -> view.voters().getFirst())
+        .toList();
+  }
+
+  private static Optional<ViewRecord> readRecord(Cluster cluster, SimulatedMember member) {
     try {
-      return MemberRecord.read(directories.getFiles(member)).map(MemberRecord::view);
+      return MemberRecord.read(cluster.getDirectories().getFiles(member)).map(MemberRecord::view);
     } catch (IOException _) {
       return Optional.empty();
     }

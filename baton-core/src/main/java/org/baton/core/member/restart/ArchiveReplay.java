@@ -32,7 +32,6 @@ import org.baton.core.state.GroupState;
 import org.baton.core.state.Installation;
 import org.baton.core.state.Lineage;
 import org.baton.core.state.PendingSwap;
-import org.baton.core.state.SoleVoters;
 import org.baton.core.state.Transition;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.storage.record.ArchivedSlot;
@@ -123,12 +122,6 @@ final class ArchiveReplay implements ReplayPort.Replay {
   EpochStart createEpochStart(Peer founder, Restart restart, ViewRecord fenced) {
     GroupState last = requireNonNull(lastState);
     List<Departure> departures = listDepartures(last, fenced, restart);
-    SoleVoters soleVoters =
-        Stream.concat(fenced.departed().stream(), departures.stream().map(Departure::member))
-            .filter(it -> it.id() == fenced.groupId())
-            .findAny()
-            .map(it -> fenced.soleVoters().withFounderAddress(it.address()))
-            .orElse(fenced.soleVoters());
     ViewRecord record =
         new ViewRecord(
             fenced.groupId(),
@@ -138,7 +131,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
             ViewRecord.selectDeparted(departures),
             fenced.formerArchiveMembers(),
             extendLineage(founder, restart, fenced, departures),
-            restart.forced() ? soleVoters.allowSingleCopy() : soleVoters);
+            fenced.soleVoters());
     int archiveSize = last.durability().orElseThrow().archiveSize();
     Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
     GroupState first = last.startGeneration(founder, departures, durability);

@@ -200,9 +200,7 @@ final class Candidacy {
             : Optional.empty();
     List<List<Long>> holders =
         table.listDirectories(it -> it.hasRecorded(record) && history.isHeldBy(it.inventory()));
-    Optional<Peer> missingWitness = findMissingWitness(record, table);
     if (replay.isPresent()
-        && missingWitness.isEmpty()
         && (current.isCommittedBy(accepting) || current.isCommittedByHolders(holders))) {
       Restart restart = new Restart(generation, end.lastIndex(), false, List.of());
       return Optional.of(new Decision(restart, replay.get(), record));
@@ -216,28 +214,8 @@ final class Candidacy {
         Optional.of(
             "the restart is not yet stored by "
                 + RestartQuorum.formatNames(
-                    missing.isEmpty() ? List.of(missingWitness.orElse(self)) : missing));
+                    missing.isEmpty() ? List.of(self) : missing));
     return Optional.empty();
-  }
-
-  /**
-   * Returns the {@link RestartStatusTable#findWitness} unless it has {@code record}. A founder that
-   * has resigned cannot write it, but has the record of its own attempt.
-   */
-  private static Optional<Peer> findMissingWitness(ViewRecord record, RestartStatusTable table) {
-    return table
-        .findWitness()
-        .filter(
-            _ ->
-                table
-                    .findWitnessEntry()
-                    .map(RestartStatusTable.Entry::status)
-                    .filter(
-                        it ->
-                            it.hasRecorded(record)
-                                || it.hasResignedAfter(
-                                    table.findArchiveGeneration().orElse(Long.MAX_VALUE)))
-                    .isEmpty());
   }
 
   /** Returns the next voters to copy {@code history}, if too few archive members can store it. */
@@ -268,9 +246,8 @@ final class Candidacy {
                 && (!current.hasArchiveMember(it.getMemberIds())
                     || current.history().isHeldBy(it.inventory()));
     boolean needsCopies = !current.isCommittedBy(table.listDirectories(isReady));
-    return Stream.concat(
-            table.selectEntries(it -> needsCopies || isReady.test(it)),
-            table.findWitnessEntry().stream())
+    return table
+        .selectEntries(it -> needsCopies || isReady.test(it))
         .filter(
             it ->
                 !it.status().hasRecorded(current.record())
@@ -278,7 +255,6 @@ final class Candidacy {
                     || current.assignedIds().containsKey(it.member().id()))
         .map(RestartStatusTable.Entry::member)
         .filter(it -> !it.equals(self))
-        .distinct()
         .toList();
   }
 

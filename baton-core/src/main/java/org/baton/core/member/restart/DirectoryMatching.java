@@ -32,6 +32,12 @@ final class DirectoryMatching {
       Set<String> names = new HashSet<>();
       members.stream().map(Peer::name).filter(name -> !names.add(name)).forEach(sharedNames::add);
     }
+    // All members that left before the witness start again with it, and may have its name.
+    ViewRecord record = table.getRecord();
+    record
+        .findWitness()
+        .filter(witness -> record.departed().stream().anyMatch(it -> sharesName(it, witness)))
+        .ifPresent(witness -> sharedNames.add(witness.name()));
   }
 
   /** Matches a view's voters or archive members one to one: first by identity, then by name. */
@@ -127,6 +133,10 @@ final class DirectoryMatching {
   private boolean isSuccessor(Peer candidate, Peer member) {
     return candidate.name().equals(member.name())
         && (candidate.address().equals(member.address()) || !sharedNames.contains(member.name()));
+  }
+
+  private static boolean sharesName(Peer first, Peer second) {
+    return first.name().equals(second.name()) && !first.address().equals(second.address());
   }
 
   private static List<List<Peer>> listMemberSets(ViewRecord record) {

@@ -77,8 +77,6 @@ final class FounderWatchdog {
         Optional.empty(),
         Optional.empty(),
         true,
-        resignationCount,
-        false,
-        List.of());
+        resignationCount);
   }
 }

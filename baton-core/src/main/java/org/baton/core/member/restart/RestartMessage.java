@@ -75,9 +75,6 @@ sealed interface RestartMessage {
     }
   }
 
-  /** Tells a waiting receiver, whose directory may know no other member, that the group runs. */
-  record Announcement(RestartStatus status) implements RestartMessage {}
-
   /** A stalled receiver should terminate, so that its data directory can take part in a restart. */
   record Stop() implements RestartMessage {}
 }

@@ -3,7 +3,6 @@ package org.baton.core.member.restart;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -67,7 +66,6 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private final Channel<RestartMessage> channel;
   private final Timer roundTimer;
   private final Contacts contacts;
-  private final CopyProbes copyProbes;
   private final Candidacy candidacy;
   private final HistoryCopier copier;
   private @Nullable RestartStatusTable statuses;
@@ -81,7 +79,6 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private boolean replaying;
   private boolean entered;
   private boolean resigned;
-  private boolean isCoordinator;
   private int roundCount;
   private int resignationCount;
 
@@ -105,7 +102,6 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
         new Channel<>(context, ChannelIds.RESTART, RestartMessage.class, this::onMessage);
     this.roundTimer = new Timer(context, this::runRound);
     this.contacts = new Contacts(local);
-    this.copyProbes = new CopyProbes(self, channel, this::createStatus);
     this.copier = new HistoryCopier(context, local, protocolExecutor, startup::terminateToRejoin);
     this.candidacy = new Candidacy(self, records, copier, channel);
     context.subscribe(OwnNode.SERVICE, this);
@@ -183,7 +179,6 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   @Override
   public void onState(GroupState state, Roster roster) {
     durability = state.durability().orElse(null);
-    isCoordinator = roster.getCoordinators().contains(self);
     if (!entered && durability != null) {
       withdraw("it has joined a running group");
       copier.close();
@@ -223,8 +218,6 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   }
 
   private RestartStatus describeDirectory() {
-    Optional<RestartStatusTable> soleVoterTable =
-        Optional.ofNullable(statuses).filter(this::isSoleVoter);
     return new RestartStatus(
         getPhase(),
         findValidRecord()
@@ -246,9 +239,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
         entered ? Optional.empty() : candidate,
         candidacy.getUnmetRequirement(),
         readFailed,
-        resignationCount,
-        soleVoterTable.isPresent(),
-        soleVoterTable.map(contacts::listSilentSeeds).orElse(List.of()));
+        resignationCount);
   }
 
   /** A hung disk may have the only copy of the last messages, so its member stays silent. */
@@ -257,13 +248,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   }
 
   private RestartQuorum createQuorum(RestartStatusTable table) {
-    Set<String> silentSeeds = new LinkedHashSet<>(contacts.listSilentSeeds(table));
-    table.selectEntries(_ -> true).forEach(it -> silentSeeds.addAll(it.status().silentSeeds()));
-    return new RestartQuorum(table, _ -> true, List.copyOf(silentSeeds));
-  }
-
-  private boolean isSoleVoter(RestartStatusTable table) {
-    return records.getSynced().filter(it -> table.isSoleVoter(it.memberIds())).isPresent();
+    return new RestartQuorum(table, _ -> true, contacts.listSilentSeeds(table));
   }
 
   private void runRound() {
@@ -287,9 +272,6 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     if (resigned) {
       runResigned(requireNonNull(watchdog), table);
       return;
-    }
-    if (isCoordinator && durability != null) {
-      copyProbes.announceGroup(durability.record());
     }
     switch (getPhase()) {
       case WAITING -> runWaiting(table, isCandidate);
@@ -378,7 +360,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     candidacy.withdraw();
     if (durability != null && durability.established()) {
       resignationCount = 0;
-      copyProbes.inquireFormerIdentities(durability.record(), archive.getDiskStatus().formerIds());
+      inquireFormerIdentities(durability.record());
       return;
     }
     long generation =
@@ -404,6 +386,17 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
         resignIfStalled(watchdog);
       }
       inquire(table, isFounder);
+    }
+  }
+
+  /** An answer proves that this directory was copied from that of a running member. */
+  private void inquireFormerIdentities(ViewRecord record) {
+    List<Long> formerIds = archive.getDiskStatus().formerIds();
+    if (!formerIds.isEmpty()) {
+      channel.send(
+          record.listVoters().stream().filter(it -> formerIds.contains(it.id())).toList(),
+          new RestartMessage.Inquiry(
+              createStatus(), Optional.of(record.version()), Optional.empty(), Optional.empty()));
     }
   }
 
@@ -457,7 +450,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
 
   private void inquire(RestartStatusTable table, boolean everyone) {
     RestartStatus status = createStatus();
-    Set<String> addresses = contacts.selectNext(table, everyone || isSoleVoter(table));
+    Set<String> addresses = contacts.selectNext(table, everyone);
     List<String> silentSeeds = contacts.listSilentAddresses(table);
     for (String address : addresses) {
       // A member that was heard is addressed by its id, which reuses its connection.
@@ -498,11 +491,6 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
       case RestartMessage.Proposal proposal -> {
         if (getPhase() == Phase.WAITING && !startup.isDirectoryBusy()) {
           candidacy.acceptProposal(proposal);
-        }
-      }
-      case RestartMessage.Announcement(RestartStatus status) -> {
-        if (table != null && getPhase() == Phase.WAITING) {
-          addStatus(table, source, status);
         }
       }
       case RestartMessage.Stop _ -> {

@@ -32,12 +32,11 @@ record RestartQuorum(
   Optional<String> findUnmetRequirement() {
     return findConflict()
         .or(this::findDivergence)
+        .or(this::findUnsealedView)
         .or(this::findMissingVoters)
         .or(this::findMissingArchives)
         .or(this::findMissingHistory)
-        .or(this::findMissingJar)
-        .or(this::findMissingWitness)
-        .or(this::findMissingSecondMember);
+        .or(this::findMissingJar);
   }
 
   /** Prefers the candidate's unmet requirement, because only that member asks everyone. */
@@ -72,6 +71,7 @@ record RestartQuorum(
   boolean isUnanimous() {
     ViewRecord record = table.getRecord();
     return record.listVoters().size() > 1
+        && record.findWitness().isEmpty()
         && Stream.concat(
                 record.views().stream().map(this::countVoters),
                 listArchiveViews().stream().map(this::countArchives))
@@ -138,22 +138,10 @@ record RestartQuorum(
     return Optional.empty();
   }
 
-  private Optional<String> findMissingWitness() {
-    return table
-        .findWitness()
-        .filter(_ -> table.findWitnessEntry().filter(it -> hasAnswered.test(it.status())).isEmpty())
-        .map(
-            it ->
-                "no answer from "
-                    + it
-                    + ", which had the second copy and may know of a later restart; start it, with an empty directory if that is lost, or force the restart");
-  }
-
-  private Optional<String> findMissingSecondMember() {
-    return table.getRecord().soleVoters().needsSecondCopy()
-            && table.listMembers(hasAnswered).size() < 2
+  private Optional<String> findUnsealedView() {
+    return table.getRecord().needsForcedRestart()
         ? Optional.of(
-            "the group needs a second member for the second copy; start one, or force the restart to continue with one copy")
+            "the last view had one member, and no second copy shows that no later view followed it; start every member that may have joined since, and force the restart if this message remains")
         : Optional.empty();
   }
 
@@ -247,11 +235,12 @@ record RestartQuorum(
         it -> !isOutdated(it));
   }
 
-  /** Exposes an old copy of a sole voter's directory, for which no margin exists. */
+  /** Exposes an old copy in a view of one or two, for which no margin exists. */
   private boolean isOutdated(RestartStatus status) {
     ViewRecord.Version synced = status.recorded().map(RestartStatus.Recorded::version).orElse(null);
     if (synced != null
-        && table.isSoleVoter(status.getMemberIds())
+        && table.getRecord().findWitness().isPresent()
+        && status.getMemberIds().contains(table.getRecord().listArchiveMembers().getFirst().id())
         && status.getFencedGeneration() < table.getRecord().version().generation()) {
       // No restart is recorded without the sole voter's promise.
       return true;
@@ -279,7 +268,10 @@ record RestartQuorum(
         members,
         matches,
         hasAnswered,
-        it -> !it.readFailed() && !it.inventory().hasLostEnd(generation));
+        it ->
+            !it.readFailed()
+                && !it.inventory().hasLostEnd(generation)
+                && (members.size() > 1 || !isOutdated(it)));
   }
 
   private String describeMissing(Tally tally) {

@@ -18,8 +18,6 @@ import org.baton.core.storage.record.MemberRecord;
  * @param candidate the member that it expects to restart the group
  * @param unmetRequirement why it does not restart the group, if it is the candidate
  * @param resignationCount how many founders it knows to have timed out since the last view
- * @param isSoleVoter see {@link ViewRecord#findSoleVoter}
- * @param silentSeeds its seeds that have not answered, if {@code isSoleVoter}
  */
 record RestartStatus(
     Phase phase,
@@ -30,9 +28,7 @@ record RestartStatus(
     Optional<Peer> candidate,
     Optional<String> unmetRequirement,
     boolean readFailed,
-    int resignationCount,
-    boolean isSoleVoter,
-    List<String> silentSeeds) {
+    int resignationCount) {
   enum Phase {
     /** Not admitted. Every identity that has used its directory has stopped for good. */
     WAITING,
@@ -64,10 +60,6 @@ record RestartStatus(
 
   boolean isStalled() {
     return phase == Phase.STALLED;
-  }
-
-  boolean hasResignedAfter(long generation) {
-    return recorded.isEmpty() && resignationCount > 0 && getFencedGeneration() > generation;
   }
 
   List<Long> getMemberIds() {

@@ -35,7 +35,7 @@ final class RestartStatusTable {
   private ViewRecord record;
 
   RestartStatusTable(ViewRecord ownRecord) {
-    record = ownRecord;
+    record = ownRecord.addWitness();
   }
 
   ViewRecord getRecord() {
@@ -44,7 +44,7 @@ final class RestartStatusTable {
 
   void addRecord(ViewRecord other) {
     if (other.version().isAfter(record.version())) {
-      record = other;
+      record = other.addWitness();
     }
   }
 
@@ -66,7 +66,7 @@ final class RestartStatusTable {
     if (selectEntries(_ -> true)
         .flatMap(it -> it.status().known().stream())
         .allMatch(it -> record.version().isAfter(it.version()))) {
-      record = ownRecord;
+      record = ownRecord.addWitness();
     }
   }
 
@@ -117,8 +117,8 @@ final class RestartStatusTable {
 
   /**
    * Returns the member that should restart the group: the one with the least to copy. It stays the
-   * candidate once it has a ballot, although the others catch up with it. A sole voter comes last,
-   * because a founder that resigns can no longer answer for its view.
+   * candidate once it has a ballot, although the others catch up with it. The voters of a sealed
+   * view come last, because a founder that resigns can no longer answer for its view.
    */
   Optional<Entry> findCandidate() {
     long generation = findHistory().map(it -> it.generation().number()).orElse(0L);
@@ -128,56 +128,14 @@ final class RestartStatusTable {
                 .thenComparing(it -> !it.status().copyFailed())
                 .thenComparing(RestartStatusTable::hasOwnBallot)
                 .thenComparing(it -> !hasFailedAsFounder(it.status(), generation))
-                .thenComparing(it -> !it.status().isSoleVoter())
+                .thenComparing(it -> !isSealedVoter(it.status()))
                 .thenComparingLong(it -> getEndSlot(it.status().inventory(), generation))
                 .thenComparingLong(it -> it.member().id()));
   }
 
-  /** See {@link ViewRecord#findSoleVoter}. */
-  boolean isSoleVoter(List<Long> directoryIds) {
-    return record.findSoleVoter().filter(it -> directoryIds.contains(it.id())).isPresent();
-  }
-
-  /**
-   * Returns the last member that archived beside a sole voter. Every restart of that view includes
-   * its directory, which therefore exposes an older copy of the sole voter's.
-   */
-  Optional<Peer> findWitness() {
-    return record
-        .findSoleVoter()
-        .flatMap(
-            voter -> {
-              List<Long> voterIds =
-                  listDirectories(it -> isSoleVoter(it.getMemberIds())).stream()
-                      .flatMap(List::stream)
-                      .toList();
-              // A member record of format 3 has no former archive members.
-              return Stream.of(record.formerArchiveMembers(), record.departed())
-                  .flatMap(it -> it.reversed().stream())
-                  .filter(
-                      it -> !it.address().equals(voter.address()) && !voterIds.contains(it.id()))
-                  .findFirst();
-            });
-  }
-
-  Optional<Entry> findWitnessEntry() {
-    return findWitness().flatMap(this::matchWitness);
-  }
-
-  /** The view of one cannot show that the witness's name is shared, but the departures do. */
-  private Optional<Entry> matchWitness(Peer witness) {
-    boolean isNameShared =
-        Stream.of(record.listVoters(), record.formerArchiveMembers(), record.departed())
-            .flatMap(List::stream)
-            .anyMatch(
-                it -> it.name().equals(witness.name()) && !it.address().equals(witness.address()));
-    List<Peer> members = List.of(record.findSoleVoter().orElseThrow(), witness);
-    return Optional.ofNullable(new DirectoryMatching(this).matchMembers(members).get(witness))
-        .filter(
-            it ->
-                !isNameShared
-                    || it.status().getMemberIds().contains(witness.id())
-                    || it.member().address().equals(witness.address()));
+  private boolean isSealedVoter(RestartStatus status) {
+    return record.findWitness().isPresent()
+        && status.getMemberIds().stream().anyMatch(record::hasVoter);
   }
 
   Stream<Entry> selectCandidates() {

@@ -1,5 +1,7 @@
 package org.baton.core.node.view;
 
+import org.baton.core.service.RepeatedCommand;
+import org.baton.core.state.Command;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -51,12 +53,13 @@ final class Departures implements Group.Events {
   private final Timer orphanTimer;
   private final GroupLog log;
   private final Lanes lanes;
+  private final RepeatedCommand sealCommand;
 
   private @Nullable RemovalNotice pendingNotice;
   private long storedBytesAtNotice;
 
-  /** The revision of the view record, or 0 without an established archive. */
-  private long recordRevision;
+  /** Null without an established archive. */
+  private @Nullable Durability durability;
 
   private @Nullable Membership membership;
   private long durableEpoch;
@@ -73,6 +76,7 @@ final class Departures implements Group.Events {
         new Channel<>(context, ChannelIds.REMOVAL_NOTICES, RemovalNotice.class, this::onNotice);
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
+    this.sealCommand = new RepeatedCommand(context);
     this.closeTimer = new Timer(context, () -> applyNotice(requireNonNull(pendingNotice)));
     this.orphanTimer = new Timer(context, this::closeIfOrphaned);
     this.searchTimer = new Timer(context, this::probeRandomNode);
@@ -85,8 +89,7 @@ final class Departures implements Group.Events {
   @Override
   public void onState(GroupState state, Roster roster) {
     membership = state.membership();
-    recordRevision =
-        state.durability().filter(Durability::established).map(Durability::getRevision).orElse(0L);
+    durability = state.durability().filter(Durability::established).orElse(null);
     searchTimer.scheduleIfIdle(TIMING.getGracePeriodNanos());
   }
 
@@ -120,8 +123,8 @@ final class Departures implements Group.Events {
   }
 
   /**
-   * The only voter has no successor. It leaves once the view that left it alone is durable and
-   * recorded, and the earlier leavers no longer need it.
+   * The only voter has no successor. It leaves once the view that left it alone is durable, sealed
+   * and recorded, and the earlier leavers no longer need it.
    */
   void closeIfLastVoterLeaves() {
     if (membership == null
@@ -130,17 +133,21 @@ final class Departures implements Group.Events {
       return;
     }
     long voterId = membership.voters().getFirst().id();
-    if (ownMembers.listMemberIds().contains(voterId)
-        && isLeaving(voterId)
-        && !hasLeavingNodes()
-        && !isRecording(voterId)) {
+    if (!ownMembers.listMemberIds().contains(voterId) || !isLeaving(voterId) || hasLeavingNodes()) {
+      return;
+    }
+    if (durability != null && durability.record().lacksSecondCopy() && !durability.isSealed()) {
+      sealCommand.submit(new Command.SealView(durability.getRevision()));
+    } else if (!isRecording(voterId)) {
       closeWithoutVoters();
     }
   }
 
   private boolean isRecording(long memberId) {
     DiskStatus disk = ownMembers.findReport(memberId).orElseThrow().details().disk();
-    return disk.recordedRevision() < recordRevision && !disk.failed();
+    return durability != null
+        && disk.recordedRevision() < durability.getRevision()
+        && !disk.failed();
   }
 
   private void onEpochDurable(long epoch) {

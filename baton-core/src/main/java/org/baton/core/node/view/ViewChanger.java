@@ -275,11 +275,10 @@ final class ViewChanger {
     if (durability.prepared() ? !change.removals().isEmpty() : !change.isEmpty()) {
       return Optional.of(change);
     }
-    // A sole voter's directory is indispensable, so it counts even if its application never
-    // restores.
+    // Both directories of a sealed view count, even if an application never restores.
     List<List<Long>> formerIds =
         policy.listFormerIdentities(
-            durability.record().findSoleVoter().isPresent()
+            durability.record().findWitness().isPresent()
                 ? membership.listMembers()
                 : membership.voters());
     if (policy.hasSnapshotMajority(nomineeIds)

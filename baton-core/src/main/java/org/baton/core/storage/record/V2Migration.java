@@ -237,7 +237,7 @@ final class V2Migration {
         toPeers(old.departed()),
         List.of(),
         Lineage.UNRECORDED,
-        SoleVoters.NONE);
+        new SoleVoters(false, false));
   }
 
   /** The generation is unknown, because a record may have inherited the view. */

@@ -56,18 +56,16 @@ class RestartStatusTableTest {
   @Test
   void sharedNameAnswersForTheWitnessOnlyAtItsAddress() {
     Peer witness = new Peer(9, "m2", "host9", "host9:7800");
-    ViewRecord shared =
-        createRecord(1, 1, List.of(createPeer(2), witness), Lineage.createFirst(11))
-            .requireSecondCopy();
-    RestartStatusTable table = new RestartStatusTable(shared);
-    addDirectory(table, 2, shared);
-    assertThat(table.findWitness()).contains(witness);
-    assertThat(table.findWitnessEntry()).isEmpty();
+    for (boolean isShared : List.of(false, true)) {
+      List<Peer> departed = isShared ? List.of(createPeer(2), witness) : List.of(witness);
+      ViewRecord record = createRecord(1, 1, departed, Lineage.UNRECORDED).requireSecondCopy();
+      RestartStatusTable table = new RestartStatusTable(record);
+      addDirectory(table, 2, record);
 
-    ViewRecord unique =
-        createRecord(2, 1, List.of(witness), Lineage.createFirst(11)).requireSecondCopy();
-    table.addRecord(unique);
-    assertThat(table.findWitnessEntry()).isPresent();
+      assertThat(table.getRecord().findWitness()).contains(witness);
+      assertThat(new DirectoryMatching(table).matchMembers(table.getRecord().listVoters()))
+          .hasSize(isShared ? 0 : 1);
+    }
   }
 
   private static void addDirectory(
@@ -90,9 +88,7 @@ class RestartStatusTableTest {
             Optional.empty(),
             Optional.empty(),
             false,
-            0,
-            false,
-            List.of()),
+            0),
         0);
   }
 
