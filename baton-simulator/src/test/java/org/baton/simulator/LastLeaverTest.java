@@ -1,5 +1,7 @@
 package org.baton.simulator;
 
+import java.util.stream.Stream;
+import static org.baton.simulator.RestartScripts.readRecord;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.assertNoGroupForms;
@@ -72,9 +74,6 @@ final class LastLeaverTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "L13: the copy equals the directory of a view of one that admitted nobody",
-      failure = "Expecting no elements of: .* but this element did: m0#\\w+")
   void copyOfARunningSoleVoterDoesNotRestartWithoutItsLaterMembers() {
     runScript(
         3,
@@ -89,6 +88,35 @@ final class LastLeaverTest {
 
           assertNoGroupForms(cluster, restart(cluster, members));
           restartAll(cluster);
+        });
+  }
+
+  /** The second-last leaver's record must also show a restart whose first view it has missed. */
+  @Test
+  void copyOfTheLastLeaverFromDuringARestartDoesNotRepeatIt() {
+    runScript(
+        4,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          shutDownGroup(cluster);
+          List<SimulatedMember> restarted = restart(cluster, members);
+          SimulatedMember last = restarted.getFirst();
+          SimulatedMember witness = restarted.getLast();
+          while (Stream.of(last, witness)
+              .anyMatch(it -> readRecord(cluster, it).view().version().generation() == 1)) {
+            cluster.runEvents(1, TIMEOUT);
+          }
+          SimulatedDisk backup = cluster.getDirectories().copyDirectory(last);
+          cluster.runFor(Duration.ofMillis(110));
+          losePower(cluster, List.of(witness));
+          cluster.runFor(TIMEOUT);
+          losePower(cluster, cluster.listRunning());
+          cluster.getDirectories().restoreDirectory(last, backup);
+
+          restart(cluster, List.of(cluster.getMembers().getFirst(), witness));
+          cluster.runFor(TIMEOUT);
+
+          RestartScripts.restartAll(cluster);
         });
   }
 

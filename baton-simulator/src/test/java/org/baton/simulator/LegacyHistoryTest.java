@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.baton.simulator.cluster.ClusterSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
@@ -123,16 +124,16 @@ final class LegacyHistoryTest {
 
           SimulatedMember waiting = cluster.getFaults().restartAsFounder(last, List.of());
           assertNoGroupForms(cluster, List.of(waiting));
-          assertThat(getPendingRestart(waiting).unmetRequirement()).contains("second copy");
+          assertThat(getPendingRestart(waiting).unmetRequirement()).contains("no answer from");
           restartAll(cluster);
         });
   }
 
   @Test
-  void founderThatHasAlwaysBeenAloneRestartsAlone() {
+  void founderWithOneArchiveRestartsAlone() {
     Scripts.assertPasses(
         1,
-        RestartScripts.createSettings(1),
+        ClusterSettings.of(1).withArchive(new ClusterSettings.Archive(1, 1 << 20)),
         cluster -> {
           for (int count = 0; count < 2; count++) {
             stopAndConvertDirectories(cluster);
@@ -143,15 +144,17 @@ final class LegacyHistoryTest {
   }
 
   @Test
-  void memberThatWasForcedToRunAloneRestartsAlone() {
+  void memberThatWasForcedToRunAloneNeedsAnotherForce() {
     runScript(
         3,
         cluster -> {
           SimulatedMember forced = forceLoneRestart(cluster);
           stopAndConvertDirectories(cluster);
 
-          awaitCondition(
-              cluster, cluster.getFaults().restartAsFounder(forced, List.of())::isActive, TIMEOUT);
+          SimulatedMember waiting = cluster.getFaults().restartAsFounder(forced, List.of());
+          assertNoGroupForms(cluster, List.of(waiting));
+          cluster.await(waiting.forceRestart());
+          awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
         });
   }
 
@@ -173,7 +176,7 @@ final class LegacyHistoryTest {
   }
 
   @Test
-  void oldCopyOfAFounderWithoutSeedsJoinsTheUpgradedGroup() {
+  void oldCopyOfAFounderWithoutSeedsWaitsBesideTheUpgradedGroup() {
     Scripts.assertPasses(
         1,
         RestartScripts.createSettings(1),
@@ -181,16 +184,13 @@ final class LegacyHistoryTest {
           SimulatedMember founder = SoleVoterTest.replaceAndRestoreFounder(cluster);
           List<SimulatedMember> others = cluster.listRunning();
           stopAndConvertDirectories(cluster);
-          SimulatedMember upgraded = restart(cluster, others).getFirst();
+          restart(cluster, others);
           awaitCondition(cluster, () -> cluster.listActive().size() == 2, TIMEOUT);
-          // Unlike the founder's departure, this address does not expire.
-          assertThat(RestartScripts.readRecord(cluster, upgraded).view().soleVoters().addresses())
-              .contains(founder.getSelf().address());
 
           SimulatedMember restored = cluster.getFaults().restartAsFounder(founder, List.of());
 
-          awaitCondition(cluster, restored::isActive, TIMEOUT);
-          assertThat(restored.getApplication().getView().members()).hasSize(3);
+          assertNoGroupForms(cluster, List.of(restored));
+          losePower(cluster, List.of(restored));
         });
   }
 

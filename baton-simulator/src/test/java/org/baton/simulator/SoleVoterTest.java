@@ -23,7 +23,6 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.schedule.RandomRun;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SoleVoterTest {
   private static final Duration TRAFFIC_TIME = Duration.ofSeconds(1);
   private static final ClusterSettings ONE_FOUNDER = RestartScripts.createSettings(1);
+  private static final ClusterSettings ONE_ARCHIVE =
+      ClusterSettings.of(1).withArchive(new ClusterSettings.Archive(1, 1 << 20));
 
   @Test
   void oldCopyFromTheViewOfTheLastLeaverLosesNothing() {
@@ -46,7 +47,9 @@ final class SoleVoterTest {
           leave(cluster, last);
           cluster.getDirectories().restoreDirectory(last, backup);
 
-          SimulatedMember first = restart(cluster, members).getFirst();
+          List<SimulatedMember> waiting = restart(cluster, members);
+          assertNoGroupForms(cluster, waiting);
+          SimulatedMember first = RestartScripts.forceRestart(cluster, waiting);
 
           awaitCondition(cluster, first::isActive, TIMEOUT);
           assertThat(first.getStatus().archive().restart().orElseThrow().recoveredIndex())
@@ -79,7 +82,7 @@ final class SoleVoterTest {
   void restartWaitsIfTheOnlyArchiveHasLostACompletedSwap() {
     Scripts.assertPasses(
         1,
-        ONE_FOUNDER,
+        ONE_ARCHIVE,
         cluster -> {
           cluster.getWorkload().stop();
           cluster.runFor(TRAFFIC_TIME);
@@ -118,56 +121,57 @@ final class SoleVoterTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "L13: a view of one has no second copy, so it refuses sends",
-      failure = "Expecting actual: -3L to be greater than: 0L")
-  void lastMemberOfAShrunkGroupAcceptsSends() {
-    runScript(
-        3,
-        cluster -> {
-          SimulatedMember last = shrinkToOneMember(cluster);
-          cluster.runFor(Duration.ofSeconds(5));
-
-          assertThat(last.send(new byte[16])).isPositive();
-        });
-  }
-
-  @Test
-  @KnownIssue(
-      value = "L13: without the second-last leaver, the directory may be a backup",
-      failure = "timeout of .* for: restart of the last leaver")
-  void lastLeaverRestartsAlone() {
+  void sealedViewNeedsTheSecondLastLeaverOrAForce() {
     runScript(
         3,
         cluster -> {
           SimulatedMember last = shrinkToOneMember(cluster);
           leave(cluster, last);
 
-          awaitCondition(
-              cluster,
-              "restart of the last leaver",
-              cluster.getFaults().restartAsFounder(last, List.of())::isActive,
-              TIMEOUT);
-        });
-  }
-
-  @Test
-  void shrunkGroupContinuesWithOneCopyOnceThatIsForced() {
-    runScript(
-        3,
-        cluster -> {
-          SimulatedMember last = shrinkToOneMember(cluster);
-          leave(cluster, last);
           SimulatedMember waiting = cluster.getFaults().restartAsFounder(last, List.of());
           assertNoGroupForms(cluster, List.of(waiting));
-          assertThat(getPendingRestart(waiting).unmetRequirement()).contains("second copy");
+          assertThat(getPendingRestart(waiting).unmetRequirement())
+              .contains("no answer from " + cluster.getMembers().getLast().getSelf());
+          cluster.await(waiting.forceRestart());
+
+          awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
+          assertThat(waiting.send(new byte[16])).isPositive();
+        });
+  }
+
+  @Test
+  void unsealedViewRestartsOnlyByForce() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember last = shrinkToOneMember(cluster);
+          losePower(cluster, List.of(last));
+
+          List<SimulatedMember> waiting = restart(cluster, List.copyOf(cluster.getMembers()));
+          assertNoGroupForms(cluster, waiting);
+
+          assertThat(getPendingRestart(waiting.getFirst()).unmetRequirement())
+              .contains("the last view had one member", "force the restart");
+          assertThat(cluster.await(waiting.getFirst().forceRestart()).recoveredIndex())
+              .isEqualTo(last.getApplication().getLastIndex());
+        });
+  }
+
+  /** A copy of its directory could otherwise restart with any two empty ones, one after another. */
+  @Test
+  void sealedViewOfAFounderThatWasAlwaysAloneRestartsOnlyByForce() {
+    Scripts.assertPasses(
+        1,
+        ONE_FOUNDER,
+        cluster -> {
+          SimulatedMember founder = cluster.getMembers().getFirst();
+          leave(cluster, founder);
+
+          SimulatedMember waiting = cluster.getFaults().restart(founder);
+          assertNoGroupForms(cluster, List.of(waiting, cluster.getFaults().join()));
 
           cluster.await(waiting.forceRestart());
-          losePower(cluster, List.of(waiting));
-          SimulatedMember restarted = cluster.getFaults().restartAsFounder(waiting, List.of());
-
-          awaitCondition(cluster, restarted::isActive, TIMEOUT);
-          assertThat(restarted.send(new byte[16])).isPositive();
+          awaitCondition(cluster, () -> cluster.listActive().size() == 2, TIMEOUT);
         });
   }
 
@@ -175,7 +179,7 @@ final class SoleVoterTest {
   void restartWaitsIfTheOnlyArchiveIsTruncated() {
     Scripts.assertPasses(
         1,
-        ONE_FOUNDER,
+        ONE_ARCHIVE,
         cluster -> {
           cluster.runFor(TRAFFIC_TIME);
           SimulatedMember founder = cluster.getMembers().getFirst();
@@ -202,7 +206,7 @@ final class SoleVoterTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oldCopyOfAFounderWithoutSeedsJoinsTheRunningGroup(boolean restartsGroup) {
+  void oldCopyOfAFounderWithoutSeedsWaitsAndJoinsOnceItHasOne(boolean restartsGroup) {
     Scripts.assertPasses(
         1,
         ONE_FOUNDER,
@@ -218,8 +222,11 @@ final class SoleVoterTest {
 
           SimulatedMember restored = cluster.getFaults().restartAsFounder(founder, List.of());
 
-          awaitCondition(cluster, restored::isActive, TIMEOUT);
-          assertThat(restored.getApplication().getView().members()).hasSize(3);
+          assertNoGroupForms(cluster, List.of(restored));
+          losePower(cluster, List.of(restored));
+          SimulatedMember seeded = cluster.getFaults().restart(restored);
+          awaitCondition(cluster, seeded::isActive, TIMEOUT);
+          assertThat(seeded.getApplication().getView().members()).hasSize(3);
         });
   }
 
@@ -244,23 +251,6 @@ final class SoleVoterTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "L13: the emptied directory may have known of later members",
-      failure = "timeout of .* for: restart of any member")
-  void groupRestartsByItselfWithoutTheLastLeaversDirectory() {
-    runScript(
-        3,
-        cluster -> {
-          restartWithEmptiedLastLeaver(cluster);
-          awaitCondition(
-              cluster, "restart of any member", () -> !cluster.listActive().isEmpty(), TIMEOUT);
-        });
-  }
-
-  @Test
-  @KnownIssue(
-      value = "L14: the copy equals the directory of a group that never grew",
-      failure = "Expecting no elements of: .* but this element did: m0#\\w+")
   void unreachableOldCopyOfAFounderWithoutSeedsFormsNoSecondGroup() {
     Scripts.assertPasses(
         1,
@@ -276,9 +266,6 @@ final class SoleVoterTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "L13: the copy equals the directory after an earlier power loss",
-      failure = "Expecting no elements of: .* but this element did: m0#\\w+")
   void restartWaitsIfTheOnlyArchiveIsAnOldCopy() {
     Scripts.assertPasses(
         1,

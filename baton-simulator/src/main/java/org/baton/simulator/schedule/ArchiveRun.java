@@ -285,7 +285,7 @@ final class ArchiveRun {
 
   /** Tells whether a view of one was not sealed, and the directories have all of its messages. */
   private boolean isLosslessForceDue(SimulatedMember founder) {
-    long lastIndex = founder.getStatus().archive().pendingRestart().orElseThrow().lastIndex();
+    long lastIndex = founder.getStatus().archive().pendingRestart().orElseThrow().longestIndex();
     List<Peer> soleVoters =
         FaultyDirectory.findHighestRecord(cluster)
             .filter(it -> it.soleVoters().isUnsealed() || it.formerArchiveMembers().isEmpty())
