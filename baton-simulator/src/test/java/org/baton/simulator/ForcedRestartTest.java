@@ -47,6 +47,7 @@ final class ForcedRestartTest {
         (cluster, others) -> {
           cluster.await(startAlone(cluster, others.getFirst()).forceRestart());
           restart(cluster, others.subList(1, others.size()));
+          awaitCondition(cluster, () -> cluster.listActive().size() == others.size(), TIMEOUT);
         });
   }
 
@@ -58,6 +59,7 @@ final class ForcedRestartTest {
           losePower(cluster, cluster.listRunning());
           SimulatedMember founder = startAlone(cluster, cluster.getMembers().getLast());
           Restart forced = cluster.await(founder.forceRestart());
+          cluster.getFaults().restart(cluster.getMembers().getFirst());
           awaitCondition(cluster, () -> founder.getAcceptedSequence() > 0, TIMEOUT);
 
           restartAll(cluster);
@@ -69,7 +71,7 @@ final class ForcedRestartTest {
   }
 
   @Test
-  void forcedGenerationWithoutAMessageNeedsNoSecondForce() {
+  void forcedGenerationWithoutASecondMemberNeedsASecondForce() {
     runScript(
         3,
         cluster -> {
@@ -78,7 +80,10 @@ final class ForcedRestartTest {
           Restart forced =
               cluster.await(startAlone(cluster, cluster.getMembers().getLast()).forceRestart());
 
-          restartAll(cluster);
+          losePower(cluster, cluster.listRunning());
+          RestartScripts.assertNoGroupForms(
+              cluster, restart(cluster, List.copyOf(cluster.getMembers())));
+          RestartScripts.restartAllByForce(cluster);
           assertThat(cluster.listActive())
               .anyMatch(it -> it.getApplication().getRestarts().contains(forced));
         });
@@ -97,6 +102,7 @@ final class ForcedRestartTest {
 
           assertThat(cluster.await(startAlone(cluster, first).forceRestart()).missingArchives())
               .containsAll(others);
+          cluster.getFaults().join();
         });
   }
 
@@ -108,7 +114,7 @@ final class ForcedRestartTest {
           losePower(cluster, cluster.listRunning());
           SimulatedMember founder = startAlone(cluster, cluster.getMembers().getFirst());
           Restart forced = cluster.await(founder.forceRestart());
-          awaitCondition(cluster, () -> founder.getAcceptedSequence() > 0, TIMEOUT);
+          cluster.runFor(Duration.ofSeconds(1));
           losePower(cluster, List.of(founder));
           SimulatedDisk intact = cluster.getDirectories().copyDirectory(founder);
           String segment =
@@ -131,7 +137,7 @@ final class ForcedRestartTest {
                                   .formatted(forced.generation(), waiting.getFirst().getSelf())));
           losePower(cluster, waiting);
           cluster.getDirectories().restoreDirectory(founder, intact);
-          restartAll(cluster);
+          RestartScripts.restartAllByForce(cluster);
         });
   }
 
@@ -240,6 +246,12 @@ final class ForcedRestartTest {
 
             completed.set(forceUntilCrash(cluster, founder, operationCount));
             restart(cluster, cluster.getMembers().stream().filter(it -> !it.isRunning()).toList());
+            if (!cluster.runUntil(() -> cluster.listActive().size() == 3, TIMEOUT)) {
+              // The crash followed the sync of the first view, with which the force took effect.
+              assertThat(RestartScripts.readRecord(cluster, founder).view().listVoters())
+                  .containsExactly(founder.getSelf());
+              RestartScripts.restartAllByForce(cluster);
+            }
           });
     }
   }
@@ -282,11 +294,13 @@ final class ForcedRestartTest {
 
             SimulatedMember founder = startAlone(cluster, members.getLast());
             completed.set(forceUntilCrash(cluster, founder, operationCount));
-            if (!completed.get()) {
+            if (completed.get()) {
+              RestartScripts.restartAllByForce(cluster);
+            } else {
               restartOthers.accept(cluster, members.subList(0, 4));
+              cluster.runFor(Duration.ofSeconds(1));
+              restartAll(cluster);
             }
-            cluster.runFor(Duration.ofSeconds(1));
-            restartAll(cluster);
           });
     }
   }

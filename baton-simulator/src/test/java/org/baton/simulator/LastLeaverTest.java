@@ -183,14 +183,14 @@ final class LastLeaverTest {
   }
 
   @Test
-  void truncationDoesNotRevertAForcedRestartWithMessages() {
+  void truncationDoesNotRevertAForcedRestartThatTookEffect() {
     runScript(
         3,
         cluster -> {
           SimulatedMember founder = cluster.getFaults().restart(shutDownGroup(cluster));
           cluster.runFor(Duration.ofSeconds(1));
           cluster.await(founder.forceRestart());
-          awaitCondition(cluster, () -> founder.getAcceptedSequence() > 0, TIMEOUT);
+          cluster.runFor(Duration.ofSeconds(1));
           losePower(cluster, List.of(founder));
           SimulatedDisk intact = cluster.getDirectories().copyDirectory(founder);
           String segment =
@@ -204,7 +204,7 @@ final class LastLeaverTest {
 
           losePower(cluster, cluster.listRunning());
           cluster.getDirectories().restoreDirectory(founder, intact);
-          restartAll(cluster);
+          RestartScripts.restartAllByForce(cluster);
         });
   }
 

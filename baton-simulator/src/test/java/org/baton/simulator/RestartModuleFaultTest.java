@@ -229,7 +229,7 @@ final class RestartModuleFaultTest {
   }
 
   @Test
-  void forcedMemberThatStaysAloneRollsItsFailedModuleBack() {
+  void forcedMemberRollsItsFailedModuleBackOnceASecondMemberJoins() {
     runScript(
         3,
         cluster -> {
@@ -241,6 +241,8 @@ final class RestartModuleFaultTest {
 
           SimulatedMember forced =
               RestartScripts.forceRestart(cluster, restart(cluster, members.subList(0, 1)));
+          cluster.runFor(Duration.ofSeconds(10));
+          cluster.getFaults().join();
           cluster.runFor(Duration.ofSeconds(10));
 
           assertThat(forced.getStatus().counters().get("module_faults")).isPositive();

@@ -109,6 +109,14 @@ final class RestartScripts {
     awaitFullArchive(cluster);
   }
 
+  /** As {@link #restartAll}, after a view of one that was not sealed. */
+  static void restartAllByForce(Cluster cluster) {
+    losePower(cluster, cluster.listRunning());
+    forceRestart(cluster, restart(cluster, List.copyOf(cluster.getMembers())));
+    awaitCondition(cluster, () -> cluster.listActive().equals(cluster.getMembers()), TIMEOUT);
+    awaitFullArchive(cluster);
+  }
+
   static void restartWithoutFilesOf(Cluster cluster, SimulatedMember member) {
     cluster.runFor(Duration.ofSeconds(1));
     losePower(cluster, cluster.listRunning());

@@ -107,7 +107,7 @@ final class SoleArchiveTest {
   void provisionalGenerationKeepsTheMarkOfItsPredecessor() {
     Scripts.assertPasses(
         1,
-        RestartScripts.createSettings(1),
+        ClusterSettings.of(1).withArchive(new ClusterSettings.Archive(1, 1 << 20)),
         cluster -> {
           cluster.runFor(Duration.ofSeconds(1));
           SimulatedMember founder = cluster.getMembers().getFirst();

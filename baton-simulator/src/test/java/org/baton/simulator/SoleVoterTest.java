@@ -259,8 +259,9 @@ final class SoleVoterTest {
           SimulatedMember founder = replaceAndRestoreFounder(cluster);
           cluster.getFaults().partition(List.of(founder), false, FOREVER);
 
-          assertNoGroupForms(
-              cluster, List.of(cluster.getFaults().restartAsFounder(founder, List.of())));
+          SimulatedMember restored = cluster.getFaults().restartAsFounder(founder, List.of());
+          assertNoGroupForms(cluster, List.of(restored));
+          losePower(cluster, List.of(restored));
           cluster.getFaults().liftAll();
         });
   }
@@ -281,6 +282,7 @@ final class SoleVoterTest {
 
           assertNoGroupForms(cluster, List.of(restored));
           cluster.await(restored.forceRestart());
+          cluster.getFaults().join();
         });
   }
 

@@ -36,6 +36,7 @@ final class SoleVoterSeedTest {
   }
 
   private static long countWaits(Totals totals) {
-    return totals.get("checks", "restart_waits_for_sole_voter");
+    return totals.get("checks", "restart_waits_for_sole_voter")
+        + totals.get("checks", "unsealed_view_is_forced");
   }
 }
