@@ -65,3 +65,7 @@ It is the third pair. The manual also let the last leaver restart alone, which [
 ## Tests
 
 `SoleVoterTest`. It also runs both seeds, and seed 9012, whose voter once lost its record after the ballot.
+
+## What 0.4.0 changed
+
+The pairs above are sound, but "the first run must restart" was a choice. Both runs now wait. See [the decision](../../decisions/sealed-view.md).

@@ -38,3 +38,7 @@ histories meet, both have accepted different messages at the same indexes, so no
 ## Test
 
 `SoleVoterTest.oldCopyOfAFounderWithoutSeedsJoinsTheRunningGroup`, also after a restart of the group. The unreachable copy is a test that is expected to fail.
+
+## What 0.4.0 changed
+
+No view of one restarts alone any more, so the announcements and their addresses are gone. See [the decision](../../decisions/sealed-view.md).

@@ -1,5 +1,6 @@
 package org.baton.cli;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.baton.cli.ReleaseFixtures.copyFixture;
@@ -163,6 +164,44 @@ class ReleaseDataDirectoryTest {
         });
   }
 
+  /** These releases wrote no seal. Member {@code a} left last, after {@code b}. */
+  @ParameterizedTest
+  @CsvSource({"0.1.0/shut-down", "0.2.0/shut-down", "0.3.0/shut-down"})
+  void viewOfOneRestartsOnceItsSecondLastLeaverAnswers(String name) throws IOException {
+    copyGroup(name);
+
+    launchMembers("a c");
+    waitUntilAsserted(
+        () ->
+            assertThat(getStatus().archive().pendingRestart())
+                .hasValueSatisfying(
+                    it -> assertThat(it.unmetRequirement()).contains("no answer from b#")));
+    startMembers("b");
+
+    for (Replica replica : replicas) {
+      assertThat(selectMessages(replica.application().getLines()))
+          .isEqualTo(selectMessages(readExpected("transcript.txt")));
+    }
+    assertThat(getStatus().archive().restart().orElseThrow().forced()).isFalse();
+  }
+
+  @Test
+  void soleFounderRestartsOnlyByForce() throws IOException {
+    copyGroup("0.3.0/sole-founder");
+
+    launchMembers("a");
+    waitUntilAsserted(
+        () ->
+            assertThat(getStatus().archive().pendingRestart())
+                .hasValueSatisfying(
+                    it -> assertThat(it.unmetRequirement()).contains("force the restart")));
+    assertThat(getMember().forceRestart()).succeedsWithin(Duration.ofMinutes(1));
+    startMembers("joiner");
+
+    assertThat(sendMessage())
+        .startsWith(selectMessages(readExpected("transcript.txt")).toArray(String[]::new));
+  }
+
   /** No directory is complete, so whichever restarts the group copies files of the release. */
   @ParameterizedTest
   @CsvSource({"0.1.0/active-jar", "0.2.0/active-jar", "0.3.0/active-jar"})
@@ -222,7 +261,7 @@ class ReleaseDataDirectoryTest {
     return expected;
   }
 
-  private void startMembers(String names) {
+  private void launchMembers(String names) {
     for (String name : names.split(" ", -1)) {
       MemberConfig config =
           MemberConfig.builder(GROUP, "127.0.0.1:0")
@@ -235,6 +274,10 @@ class ReleaseDataDirectoryTest {
       var application = new TranscriptApplication();
       replicas.add(new Replica(Baton.join(config, application), application));
     }
+  }
+
+  private void startMembers(String names) {
+    launchMembers(names);
     for (Replica replica : replicas) {
       assertThat(replica.member().whenJoined())
           .as(() -> replica.member().getStatus().toString())
