@@ -139,11 +139,12 @@ class RestartSetupTest {
                         platform.getDisk().orElseThrow(),
                         "syncDirectory",
                         release::join);
-                return StackMember.join(
+                return StackMember.start(
                     self,
                     config,
                     STATELESS,
-                    overrideMethod(Platform.class, platform, "getDisk", () -> Optional.of(disk)));
+                    overrideMethod(Platform.class, platform, "getDisk", () -> Optional.of(disk)),
+                    StartMode.JOIN);
               }));
 
       waitUntil(
