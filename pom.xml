@@ -44,6 +44,8 @@
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF ${errorprone.module.options}</errorprone.options>
     <errorprone.module.options/>
     <surefire.module.options/>
+    <real.time.fork.count>1</real.time.fork.count>
+    <surefire.fork.count>${real.time.fork.count}</surefire.fork.count>
     <nullaway.options>-Xep:NullAway:ERROR -Xep:RequireExplicitNullMarking:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine</nullaway.options>
   </properties>
 
@@ -243,6 +245,7 @@
           <version>3.5.4</version>
           <configuration>
             <argLine>"@${maven.multiModuleProjectDirectory}/bin/jvm.options" -Dio.netty.leakDetection.level=simple ${surefire.module.options}</argLine>
+            <forkCount>${surefire.fork.count}</forkCount>
             <systemPropertyVariables>
               <baton.home>${maven.multiModuleProjectDirectory}</baton.home>
             </systemPropertyVariables>

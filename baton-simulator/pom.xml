@@ -14,6 +14,8 @@
   <properties>
     <!-- With its default thresholds, the optimizing compiler takes a third of the tests' CPU time. -->
     <surefire.module.options>-XX:Tier4InvocationThreshold=100000 -XX:Tier4MinInvocationThreshold=12000 -XX:Tier4CompileThreshold=300000 -XX:Tier4BackEdgeThreshold=800000</surefire.module.options>
+    <!-- Its tests run in parallel threads instead. -->
+    <surefire.fork.count>1</surefire.fork.count>
   </properties>
 
   <dependencies>
