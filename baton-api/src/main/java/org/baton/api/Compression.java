@@ -7,7 +7,9 @@ package org.baton.api;
 public enum Compression {
   // The ordinals are part of the wire format.
   NONE,
-  /** For a group that is short of CPU rather than bandwidth. See journal/decisions/compression.md. */
+  /**
+   * For a group that is short of CPU rather than bandwidth. See journal/decisions/compression.md.
+   */
   LZ4,
   /** Zstandard at level 1. */
   ZSTD

@@ -1,6 +1,9 @@
 package org.baton.testing;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.reflect.Method;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
@@ -9,23 +12,24 @@ import org.opentest4j.TestAbortedException;
 final class KnownIssueInterceptor implements InvocationInterceptor {
   @Override
   public void interceptTestMethod(
-      Invocation<Void> invocation,
+      Invocation<@Nullable Void> invocation,
       ReflectiveInvocationContext<Method> method,
       ExtensionContext context)
       throws Throwable {
-    expectFailure(method.getExecutable().getAnnotation(KnownIssue.class), invocation);
+    expectFailure(
+        requireNonNull(method.getExecutable().getAnnotation(KnownIssue.class)), invocation);
   }
 
   @Override
   public void interceptTestTemplateMethod(
-      Invocation<Void> invocation,
+      Invocation<@Nullable Void> invocation,
       ReflectiveInvocationContext<Method> method,
       ExtensionContext context)
       throws Throwable {
     interceptTestMethod(invocation, method, context);
   }
 
-  static void expectFailure(KnownIssue issue, Invocation<Void> test) throws Throwable {
+  static void expectFailure(KnownIssue issue, Invocation<@Nullable Void> test) throws Throwable {
     try {
       test.proceed();
     } catch (AssertionError error) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps released fixed-size buffers on free lists, in front of another allocator. Thread-safe.
  *
  * <p>A checkpoint releases many blocks at once. Netty's pool returns their chunks to the operating
- * system, so the next blocks would pay a page fault for every 4 KiB (journal/decisions/transport-buffers.md).
+ * system, so the next blocks would pay a page fault for every 4 KiB
+ * (journal/decisions/transport-buffers.md).
  */
 final class RecyclingAllocator extends AbstractByteBufAllocator implements AutoCloseable {
   private static final int MIN_CLASS_BYTES = 256;

@@ -70,9 +70,9 @@ enum SocketBackend {
   }
 
   /**
-   * Replaces two defaults that suit the Internet (journal/decisions/transport-connections.md). Linux waits at
-   * least 200 ms to retransmit a lost packet. BBR, where it is the default, paces each block by the
-   * connection's past rate, which delays bursts.
+   * Replaces two defaults that suit the Internet (journal/decisions/transport-connections.md).
+   * Linux waits at least 200 ms to retransmit a lost packet. BBR, where it is the default, paces
+   * each block by the connection's past rate, which delays bursts.
    */
   static void configureForShortPaths(Channel channel) {
     Socket socket = findNativeSocket(channel);

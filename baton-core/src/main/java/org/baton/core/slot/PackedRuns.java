@@ -16,7 +16,8 @@ import org.baton.core.slot.ExecutedSlot.DeliveredRun;
 
 /**
  * A slot's runs as a table in the node's memory. A follower delivers from it directly, because
- * objects for hundreds of runs would cost it a cache miss each. See journal/decisions/dense-machines.md.
+ * objects for hundreds of runs would cost it a cache miss each. See
+ * journal/decisions/dense-machines.md.
  *
  * <pre>
  * size   field

@@ -6,7 +6,9 @@ import java.util.BitSet;
 import java.util.List;
 import org.baton.spi.Roster;
 
-/** Assigns each node its {@link Roster#getPosition}. See journal/decisions/multicast-overlays.md. */
+/**
+ * Assigns each node its {@link Roster#getPosition}. See journal/decisions/multicast-overlays.md.
+ */
 final class OverlayPositions {
   static final int UNASSIGNED = Integer.MAX_VALUE;
 

@@ -115,7 +115,9 @@ public final class AdminClient {
     this.credentials = credentials;
   }
 
-  /** Initializes in the background what a connection needs (journal/decisions/command-startup.md). */
+  /**
+   * Initializes in the background what a connection needs (journal/decisions/command-startup.md).
+   */
   public static void preloadLibraries() {
     Thread.ofPlatform().daemon().start(AdminClient::precomputeCurveTables);
     // SLF4J prints a warning if one thread logs while another initializes it.

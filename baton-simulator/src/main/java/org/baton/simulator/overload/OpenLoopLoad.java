@@ -19,7 +19,8 @@ import org.baton.simulator.platform.SeededRandom;
 final class OpenLoopLoad {
   /**
    * One simulated message stands for this many FIX messages, and has their size after compression.
-   * Its bytes are real, because the protocol has limits in bytes. See journal/decisions/simulator-costs.md.
+   * Its bytes are real, because the protocol has limits in bytes. See
+   * journal/decisions/simulator-costs.md.
    */
   static final int BATCH_SIZE = 32;
 

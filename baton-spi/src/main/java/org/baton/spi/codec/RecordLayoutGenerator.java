@@ -24,7 +24,8 @@ import java.util.List;
 
 /**
  * Writes the layout of a record as straight-line code, without reflection or boxing
- * (journal/decisions/wake-up-cost.md). For {@code record Vote(long index, Round round)} it is equivalent to:
+ * (journal/decisions/wake-up-cost.md). For {@code record Vote(long index, Round round)} it is
+ * equivalent to:
  *
  * <pre>{@code
  * void write(WireWriter out, Object value) {

@@ -194,7 +194,10 @@ final class RunBuffer {
     return byteCount;
   }
 
-  /** Drops the chunks that a whole interval did not need. See journal/decisions/memory-over-many-swaps.md. */
+  /**
+   * Drops the chunks that a whole interval did not need. See
+   * journal/decisions/memory-over-many-swaps.md.
+   */
   void trimFreeChunks(long nowNanos) {
     if (nowNanos - lastTrimNanos >= TRIM_INTERVAL_NANOS) {
       lastTrimNanos = nowNanos;
