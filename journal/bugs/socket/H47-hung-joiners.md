@@ -36,3 +36,6 @@ input is empty. It got one slot for each commit, so a replay took 7 times as lon
 **Still open before version 3.** Such a client sends nothing while it consumes, and may read ahead without limit. One that has read its backlog and hangs therefore
 looks the same on the socket as one that has consumed it. Writing single bytes into a minimal socket buffer would expose a client that does not read ahead. That was rejected on paper,
 because it depends on the kernel's accounting and slows every replay. `hungJoinerOfVersion1IsEvictedWithoutEnteringTheView` is the expected failure.
+
+**Closed in 0.4.0.** What remained came only from protocol versions 1 and 2, whose clients report no consumption. The daemon now refuses them with `UNSUPPORTED_VERSION`, and
+its guesses about their captures and restores are deleted. That also ends the first half of O26. The tests of those versions went with them; `BusyClientTest` keeps its two cases of a reporting client.

@@ -4,15 +4,11 @@ import java.net.ProtocolException;
 
 /** The last message that a client has consumed, from its {@code CONSUMED} frames. Thread-safe. */
 final class ClientProgress {
-  /** The index of a client that does not report. A queued message then counts as consumed. */
+  /** The index of a client that can no longer report. A queued message then counts as consumed. */
   private static final long UNREPORTED = Long.MAX_VALUE;
 
   private volatile long queuedIndex;
   private volatile long consumedIndex;
-
-  ClientProgress(boolean reportsConsumption) {
-    consumedIndex = reportsConsumption ? 0 : UNREPORTED;
-  }
 
   long getConsumedIndex() {
     return consumedIndex;
@@ -32,9 +28,6 @@ final class ClientProgress {
   synchronized void onConsumed(Frame frame) throws ProtocolException {
     long index = frame.getLong();
     frame.requireEnd();
-    if (consumedIndex == UNREPORTED) {
-      throw new ProtocolException("CONSUMED is not a request of this protocol version");
-    }
     if (index < consumedIndex || index > queuedIndex) {
       throw new ProtocolException(
           "CONSUMED has index %d, expected %d to %d".formatted(index, consumedIndex, queuedIndex));

@@ -28,8 +28,7 @@ import org.slf4j.Logger;
  *
  * <p>A slow client blocks the callbacks, so the group treats it like any slow application. Its
  * {@link ClientProgress} shows whether it consumes what they have queued. {@link #takeSnapshot} and
- * {@link #restore} last as long as the client's own work, if the client reports it. {@link
- * #isBusyWithSnapshot} covers the rest.
+ * {@link #restore} last as long as the client's own work.
  */
 public final class ClientSession implements Application {
   private static final Logger LOG = PlainTextLogger.getLogger(ClientSession.class);
@@ -37,38 +36,24 @@ public final class ClientSession implements Application {
   private static final int RESTORE_CHUNK_BYTES = 256 << 10;
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
 
-  // The first protocol versions in which a client reports its snapshot work, and consumed messages.
-  private static final int SNAPSHOT_PROGRESS_VERSION = 2;
-  private static final int CONSUMPTION_VERSION = 3;
-
-  /** More than the daemon, the socket and a client buffer. */
-  private static final int READ_AHEAD_BYTES = 4 << 20;
-
-  /** A client that reports no progress has finished its restore at the first of these limits. */
-  private record RestoreEnd(long deadlineNanos, long writtenBytes) {}
-
   private final SocketChannel channel;
   private final boolean hasState;
-  private final boolean reportsProgress;
   private final int sendBufferBytes;
-  private final ClientProgress progress;
+  private final ClientProgress progress = new ClientProgress();
   private final FrameWriter output = new FrameWriter();
   private final SnapshotRequests snapshots = new SnapshotRequests(output);
   private final CompletableFuture<Boolean> inputEnded = new CompletableFuture<>();
   private final CompletableFuture<Boolean> outputEnded = new CompletableFuture<>();
   private volatile boolean hasSuccessor;
-  private volatile @Nullable RestoreEnd restoreEnd;
   private final Thread writerThread =
       Thread.ofPlatform().daemon().name("baton-socket-writer").unstarted(this::writeFrames);
 
   /** Callbacks can run before {@link #attach}. They wait for this, so that WELCOME goes first. */
   private final CompletableFuture<Member> attachedMember = new CompletableFuture<>();
 
-  ClientSession(SocketChannel channel, boolean hasState, int protocolVersion, int sendBufferBytes) {
+  ClientSession(SocketChannel channel, boolean hasState, int sendBufferBytes) {
     this.channel = channel;
     this.hasState = hasState;
-    reportsProgress = protocolVersion >= SNAPSHOT_PROGRESS_VERSION;
-    progress = new ClientProgress(protocolVersion >= CONSUMPTION_VERSION);
     this.sendBufferBytes = sendBufferBytes;
   }
 
@@ -76,7 +61,7 @@ public final class ClientSession implements Application {
   public void attach(Member member) {
     output.addEvent(
         new FrameBuilder(FrameType.WELCOME).putPeer(member.getSelf()).putInt(sendBufferBytes));
-    ((ManagedMember) member).watchSnapshotWork(this::isBusyWithSnapshot);
+    ((ManagedMember) member).watchSnapshotWork(snapshots::isClientBusy);
     ((ManagedMember) member).watchConsumption(progress::getConsumedIndex);
     attachedMember.complete(member);
     writerThread.start();
@@ -140,7 +125,7 @@ public final class ClientSession implements Application {
   @Override
   public Snapshot takeSnapshot() {
     attachedMember.join();
-    SnapshotPipe pipe = snapshots.requestSnapshot(reportsProgress);
+    SnapshotPipe pipe = snapshots.requestSnapshot();
     pipe.awaitCapture();
     return pipe;
   }
@@ -156,22 +141,7 @@ public final class ClientSession implements Application {
     progress.recordRestore(index);
     CompletableFuture<?> restored = snapshots.expectRestored();
     getOutput().addEvent(new FrameBuilder(FrameType.RESTORE_END).putLong(index));
-    if (reportsProgress) {
-      CompletableFuture.anyOf(restored, inputEnded).join();
-    } else if (hasState) {
-      restoreEnd =
-          new RestoreEnd(
-              System.nanoTime() + SnapshotDelay.MAX_NANOS,
-              output.getWrittenBytes() + READ_AHEAD_BYTES);
-    }
-  }
-
-  private boolean isBusyWithSnapshot() {
-    RestoreEnd end = restoreEnd;
-    return snapshots.isClientBusy()
-        || (end != null
-            && System.nanoTime() - end.deadlineNanos() < 0
-            && output.getWrittenBytes() < end.writtenBytes());
+    CompletableFuture.anyOf(restored, inputEnded).join();
   }
 
   @Override

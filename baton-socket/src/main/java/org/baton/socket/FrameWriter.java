@@ -38,7 +38,6 @@ final class FrameWriter {
   private volatile long acceptedSequence;
   private long reportedSequence;
   private boolean ended;
-  private final AtomicLong writtenBytes = new AtomicLong();
   private volatile boolean isWriting;
   private volatile long lastWriteNanos = System.nanoTime();
 
@@ -125,7 +124,6 @@ final class FrameWriter {
     int maxBytes = Math.min(bytes.remaining(), MAX_BYTES_PER_WRITE);
     int byteCount = channel.write(bytes.slice(bytes.position(), maxBytes));
     bytes.position(bytes.position() + byteCount);
-    writtenBytes.addAndGet(byteCount);
     lastWriteNanos = System.nanoTime();
     updateQueue(
         () -> {
@@ -142,10 +140,6 @@ final class FrameWriter {
   /** Returns the {@link System#nanoTime} at which the last write ended. */
   long getLastWriteNanos() {
     return lastWriteNanos;
-  }
-
-  long getWrittenBytes() {
-    return writtenBytes.get();
   }
 
   void endOutput() {

@@ -28,8 +28,6 @@ import org.slf4j.Logger;
 public final class LocalSocketServer implements AutoCloseable {
   static final int PROTOCOL_VERSION = 3;
 
-  static final int MIN_PROTOCOL_VERSION = 1;
-
   private static final Logger LOG = PlainTextLogger.getLogger(LocalSocketServer.class);
   private static final int HELLO_TIMEOUT_SECONDS = 5;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
@@ -142,11 +140,11 @@ public final class LocalSocketServer implements AutoCloseable {
         throw new ProtocolException("the connection did not start with HELLO");
       }
       int version = hello.getInt();
-      if (version < MIN_PROTOCOL_VERSION || version > PROTOCOL_VERSION) {
+      if (version != PROTOCOL_VERSION) {
         throw new HandshakeException(
             ErrorCode.UNSUPPORTED_VERSION,
-            "HELLO has protocol version %d, expected %d to %d"
-                .formatted(version, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION));
+            "HELLO has protocol version %d, expected %d"
+                .formatted(version, PROTOCOL_VERSION));
       }
       if (!hello.getString().equals(config.group())) {
         throw new HandshakeException(
@@ -154,7 +152,7 @@ public final class LocalSocketServer implements AutoCloseable {
       }
       boolean hasState = hello.getBoolean();
       hello.requireEnd();
-      return new ClientSession(channel, hasState, version, config.sendBufferBytes());
+      return new ClientSession(channel, hasState, config.sendBufferBytes());
     } catch (ProtocolException e) {
       throw new HandshakeException(ErrorCode.PROTOCOL_VIOLATION, e.getMessage());
     }

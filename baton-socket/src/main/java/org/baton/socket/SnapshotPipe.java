@@ -33,19 +33,13 @@ final class SnapshotPipe implements Snapshot {
   private static final Duration MEMBER_TIMEOUT = Duration.ofSeconds(5);
 
   private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
-  private final boolean reportsProgress;
-  private final long requestNanos = System.nanoTime();
-  private long chunkNanos = requestNanos - MEMBER_TIMEOUT.toNanos();
+  private long chunkNanos = System.nanoTime() - MEMBER_TIMEOUT.toNanos();
   private int capacityBytes = CAPACITY_BYTES;
   private int queuedBytes;
   private boolean started;
   private boolean captured;
   private boolean complete;
   private @Nullable String failure;
-
-  SnapshotPipe(boolean reportsProgress) {
-    this.reportsProgress = reportsProgress;
-  }
 
   /** Waits while the pipe is full. Discards {@code chunk} if the snapshot has failed. */
   synchronized void addChunk(byte[] chunk) {
@@ -64,13 +58,6 @@ final class SnapshotPipe implements Snapshot {
     return failure == null && System.nanoTime() - chunkNanos < MEMBER_TIMEOUT.toNanos();
   }
 
-  /** Tells whether a client that reports no progress may still be capturing its state. */
-  synchronized boolean mayBeCapturing() {
-    return !reportsProgress
-        && !captured
-        && System.nanoTime() - requestNanos < CAPTURE_TIMEOUT.toNanos();
-  }
-
   synchronized void enlargeCapacity() {
     capacityBytes = ENLARGED_CAPACITY_BYTES;
     notifyAll();
@@ -78,7 +65,7 @@ final class SnapshotPipe implements Snapshot {
 
   /** Waits while the client captures its state. After a timeout, the snapshot can still succeed. */
   synchronized void awaitCapture() {
-    if (reportsProgress && waitUntil(() -> started, START_TIMEOUT)) {
+    if (waitUntil(() -> started, START_TIMEOUT)) {
       var _ = waitUntil(() -> captured, CAPTURE_TIMEOUT);
     }
   }
@@ -121,7 +108,7 @@ final class SnapshotPipe implements Snapshot {
   private synchronized byte @Nullable [] takeChunk() throws IOException {
     waitOrFail(
         () -> complete || !chunks.isEmpty(),
-        captured || reportsProgress ? CLIENT_TIMEOUT : CAPTURE_TIMEOUT,
+        CLIENT_TIMEOUT,
         "the client sent");
     if (failure != null) {
       throw new IOException(failure);

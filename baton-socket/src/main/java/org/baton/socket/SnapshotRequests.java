@@ -24,17 +24,14 @@ final class SnapshotRequests {
   }
 
   /** Requests the client's state after the events that are queued so far. */
-  SnapshotPipe requestSnapshot(boolean reportsProgress) {
-    var pipe = new SnapshotPipe(reportsProgress);
+  SnapshotPipe requestSnapshot() {
+    var pipe = new SnapshotPipe();
     output.addEvent(new FrameBuilder(FrameType.SNAPSHOT_REQUEST).putLong(addPipe(pipe)));
     return pipe;
   }
 
-  /** Only the oldest request counts as a capture, so further ones do not excuse a hung client. */
   synchronized boolean isClientBusy() {
-    return !pipes.isEmpty()
-        && (pipes.firstEntry().getValue().mayBeCapturing()
-            || pipes.values().stream().anyMatch(SnapshotPipe::isReceivingChunks));
+    return pipes.values().stream().anyMatch(SnapshotPipe::isReceivingChunks);
   }
 
   /** Returns a future that the client's {@link FrameType#RESTORED} completes. */

@@ -34,7 +34,7 @@ class BusyClientTest extends SocketTestBase {
     public void restore(long index, InputStream snapshot) {}
   }
 
-  private record Joiner(TestClient client, ClientSession session, Member member, int version) {}
+  private record Joiner(TestClient client, ClientSession session, Member member) {}
 
   /** The cases share one group, because an eviction takes 10 s. */
   @Test
@@ -43,20 +43,17 @@ class BusyClientTest extends SocketTestBase {
     for (int i = 0; i < 4; i++) {
       addResource(joinGroup(founder, new Donor())).whenJoined().get();
     }
-    Joiner hung = startJoiner(founder, 2);
-    Joiner writing = startJoiner(founder, 2);
-    Joiner capturing = startJoiner(founder, 1);
-    Joiner restoring = startJoiner(founder, 1);
-    for (Joiner joiner : List.of(hung, writing, capturing, restoring)) {
+    Joiner hung = startJoiner(founder);
+    Joiner writing = startJoiner(founder);
+    for (Joiner joiner : List.of(hung, writing)) {
       finishJoin(joiner);
     }
     for (int i = 0; i < 5; i++) { // Shows that their restores have ended.
       founder.multicast(new byte[Member.MAX_MESSAGE_BYTES]).get();
-      for (Joiner joiner : List.of(hung, writing, capturing)) {
+      for (Joiner joiner : List.of(hung, writing)) {
         joiner.client().skipTo(FrameType.MESSAGE);
       }
     }
-    capturing.session().takeSnapshot();
 
     Thread.ofPlatform().daemon().start(writing.session()::takeSnapshot);
     long requestId = writing.client().skipTo(FrameType.SNAPSHOT_REQUEST).getLong();
@@ -74,8 +71,7 @@ class BusyClientTest extends SocketTestBase {
   }
 
   /** The joiner has its donor, and is no donor itself before {@link #finishJoin}. */
-  private Joiner startJoiner(Member seed, int version) throws Exception {
-    protocolVersion = version;
+  private Joiner startJoiner(Member seed) throws Exception {
     path = Files.createTempDirectory(directory, "").resolve("member.sock");
     server = addResource(new LocalSocketServer(path, Set.of(), createConfig()));
     client = connectClient();
@@ -83,15 +79,13 @@ class BusyClientTest extends SocketTestBase {
     takenSnapshots.drainPermits();
     member = addResource(joinGroup(seed, session));
     takenSnapshots.acquire();
-    return new Joiner(client, session, member, version);
+    return new Joiner(client, session, member);
   }
 
   private static void finishJoin(Joiner joiner) throws Exception {
     joiner.session().attach(joiner.member());
     joiner.client().skipTo(FrameType.RESTORE_END);
-    if (joiner.version() > 1) {
       joiner.client().writeFrames(new FrameBuilder(FrameType.RESTORED));
-    }
     joiner.member().whenJoined().get();
   }
 }

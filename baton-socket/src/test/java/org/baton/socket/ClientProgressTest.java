@@ -13,7 +13,6 @@ import org.baton.api.Application;
 import org.baton.api.Member;
 import org.baton.api.Message;
 import org.baton.api.Snapshot;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +40,6 @@ class ClientProgressTest extends SocketTestBase {
 
   @BeforeEach
   void startFounder() {
-    protocolVersion = LocalSocketServer.PROTOCOL_VERSION;
     founder = addResource(foundGroup(new Donor()));
     founder.whenJoined().join();
   }
@@ -86,15 +84,6 @@ class ClientProgressTest extends SocketTestBase {
         .matches(it -> it.reason().contains("consumes nothing"));
   }
 
-  @Test
-  @KnownIssue(
-      value = "H47: a client before version 3 reports no consumption, so a hung joiner is promoted",
-      failure = "Expected size: 1 but was: 0 in: \\[\\]")
-  void hungJoinerOfVersion1IsEvictedWithoutEnteringTheView() throws Exception {
-    protocolVersion = 1;
-    assertHungJoinerIsEvicted();
-  }
-
   /** The client takes longer than the group's timeout for what one socket read returns. */
   @Test
   void slowClientIsNotEvictedAndHoldsNoJoinerAsItsDonor() throws Exception {
@@ -113,23 +102,6 @@ class ClientProgressTest extends SocketTestBase {
 
     assertThat(founder.getStatus().departures()).isEmpty();
     assertThat(snapshot).succeedsWithin(Duration.ofSeconds(3));
-  }
-
-  @Test
-  @KnownIssue(
-      value = "O26: a client before version 3 shows progress only in steps of the socket's buffer",
-      failure = "Expecting empty but was: \\[Departure\\[.*reason=it lags by.*")
-  void verySlowClientOfVersion2IsNotEvicted() throws Exception {
-    protocolVersion = 2;
-    joinAsThirdMember();
-    // These 1.8 MB exceed the 1 MB of the daemon's queue, the socket and the client's read buffer.
-    sendMessages(60_000);
-
-    for (int i = 0; i < 120; i++) {
-      client.skipTo(FrameType.MESSAGE);
-      Thread.sleep(250);
-      assertThat(founder.getStatus().departures()).isEmpty();
-    }
   }
 
   @Test
@@ -164,9 +136,7 @@ class ClientProgressTest extends SocketTestBase {
 
   private void acknowledgeRestore() throws IOException {
     client.skipTo(FrameType.RESTORE_END);
-    if (protocolVersion > 1) {
       client.writeFrames(new FrameBuilder(FrameType.RESTORED));
-    }
   }
 
   private void reportConsumed(long index) throws IOException {

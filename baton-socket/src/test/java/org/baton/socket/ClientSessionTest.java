@@ -34,6 +34,8 @@ class ClientSessionTest extends SocketTestBase {
 
     snapshot.complete("state".getBytes(UTF_8));
     assertThat(decodeRemainder(client.skipTo(FrameType.RESTORE_CHUNK))).isEqualTo("state");
+    client.skipTo(FrameType.RESTORE_END);
+    client.writeFrames(new FrameBuilder(FrameType.RESTORED));
     member.whenJoined().join();
     client.writeFrames(createSend(2, "pipelined"));
     client.writeFrames(createSend(1, "first"));
@@ -182,9 +184,10 @@ class ClientSessionTest extends SocketTestBase {
   }
 
   private Snapshot requestSnapshot(long expectedId) throws IOException {
-    Snapshot snapshot = session.takeSnapshot();
+    var snapshot = CompletableFuture.supplyAsync(session::takeSnapshot);
     assertThat(client.skipTo(FrameType.SNAPSHOT_REQUEST).getLong()).isEqualTo(expectedId);
-    return snapshot;
+    client.writeFrames(new FrameBuilder(FrameType.SNAPSHOT_CAPTURED).putLong(expectedId));
+    return snapshot.join();
   }
 
   private void writeChunk(long requestId, String chunk) throws IOException {

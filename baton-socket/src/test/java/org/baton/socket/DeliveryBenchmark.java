@@ -25,7 +25,6 @@ class DeliveryBenchmark extends SocketTestBase {
   @ValueSource(ints = {200, 2_000, 65_536})
   void measureDeliveryRate(int payloadBytes) throws IOException {
     new Random(1).nextBytes(randomBytes.array());
-    protocolVersion = LocalSocketServer.PROTOCOL_VERSION;
     startFounderSession();
     Thread.ofPlatform().start(new FutureTask<>(() -> sendUntilTerminated(payloadBytes)));
 

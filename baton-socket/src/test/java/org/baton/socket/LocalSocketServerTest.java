@@ -107,9 +107,10 @@ class LocalSocketServerTest extends SocketTestBase {
 
   @ParameterizedTest
   @CsvSource({
+    "00000004 01 00000002, UNSUPPORTED_VERSION, protocol version 2",
     "00000004 01 00000004, UNSUPPORTED_VERSION, protocol version 4",
-    "0000000a 01 00000001 00000001 78 01, WRONG_GROUP, group 'test'",
-    "00000008 01 00000001 ffffffff, PROTOCOL_VIOLATION, needs 4294967295",
+    "0000000a 01 00000003 00000001 78 01, WRONG_GROUP, group 'test'",
+    "00000008 01 00000003 ffffffff, PROTOCOL_VIOLATION, needs 4294967295",
     "00000000 04, PROTOCOL_VIOLATION, did not start with HELLO",
     "47455420 2f, PROTOCOL_VIOLATION, exceeds the limit"
   })

@@ -20,7 +20,6 @@ class SnapshotProgressTest extends SocketTestBase {
 
   @BeforeEach
   void connectCurrentClient() throws IOException {
-    protocolVersion = LocalSocketServer.PROTOCOL_VERSION;
     startFounderSession();
   }
 

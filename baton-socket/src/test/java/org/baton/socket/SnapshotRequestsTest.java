@@ -14,7 +14,7 @@ class SnapshotRequestsTest {
   @Test
   void discardsAnAnswerThatArrivesAfterClose() throws ProtocolException {
     var requests = new SnapshotRequests(new FrameWriter());
-    Snapshot snapshot = requests.requestSnapshot(true);
+    Snapshot snapshot = requests.requestSnapshot();
     requests.close();
 
     requests.onChunk(new Frame(FrameType.SNAPSHOT_CHUNK, ByteBuffer.allocate(12).putLong(0, 1)));

@@ -8,21 +8,19 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** A client that works whenever its input is empty gets one socket buffer for each such step. */
 class SocketBufferTest extends SocketTestBase {
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void deliveryDoesNotShrinkTheSendBuffer(int version) throws Exception {
+  @Test
+  void deliveryDoesNotShrinkTheSendBuffer() throws Exception {
     Path socketPath = directory.resolve("direct.sock");
     ServerSocketChannel listener = addResource(ServerSocketChannel.open(UNIX));
     listener.bind(UnixDomainSocketAddress.of(socketPath));
     client = addResource(new TestClient(socketPath));
     SocketChannel channel = addResource(listener.accept());
     int defaultBytes = channel.getOption(SO_SNDBUF);
-    session = new ClientSession(channel, true, version, createConfig().sendBufferBytes());
+    session = new ClientSession(channel, true, createConfig().sendBufferBytes());
     member = addResource(foundGroup(session));
     session.attach(member);
     client.skipTo(FrameType.VIEW);
