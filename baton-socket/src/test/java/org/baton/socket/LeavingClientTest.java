@@ -44,7 +44,6 @@ class LeavingClientTest extends SocketTestBase {
 
   @BeforeEach
   void startGroup() throws IOException {
-    protocolVersion = LocalSocketServer.PROTOCOL_VERSION;
     founder =
         addResource(
             BatonRuntime.foundTemporaryGroup(createArchiveConfig("founder"), new EmptyState()));

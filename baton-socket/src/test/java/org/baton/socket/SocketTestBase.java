@@ -25,7 +25,6 @@ abstract class SocketTestBase {
   TestClient client;
   ClientSession session;
   Member member;
-  int protocolVersion = LocalSocketServer.MIN_PROTOCOL_VERSION;
 
   private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
 
@@ -65,7 +64,7 @@ abstract class SocketTestBase {
 
   TestClient connectClient() throws IOException {
     TestClient connected = addResource(new TestClient(path));
-    connected.writeFrames(TestClient.createHello(protocolVersion, TestClient.GROUP));
+    connected.writeFrames(TestClient.createHello(LocalSocketServer.PROTOCOL_VERSION, TestClient.GROUP));
     return connected;
   }
 

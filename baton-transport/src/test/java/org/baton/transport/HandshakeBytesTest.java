@@ -10,9 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class HandshakeBytesTest {
   @ParameterizedTest
-  @CsvSource({"CONTROL, 00, fd601cc5", "BULK, 01, 02056d67", "ADMIN, 02, 06468970"})
+  @CsvSource({"CONTROL, 00, beefbce5", "BULK, 01, 418acd47", "ADMIN, 02, 45c92950"})
   void helloIsStable(Handshake.Purpose purpose, String purposeCode, String checksum) {
-    String lengthMagicAndVersion = "0000002f" + "4241544e" + "0008";
+    String lengthMagicAndVersion = "0000002f" + "4241544e" + "0009";
     String expectedIdAndGroup = "0000000000000002" + "000167";
     String sender = "0000000000000001" + "00016e" + "000168" + "000161" + "0000000000000003";
 
