@@ -57,3 +57,7 @@ A restart does not restore such an archive. `abandonedFilesThatTheOldReleaseAdmi
 ## Tests
 
 `LegacyHistoryTest`, `ExpiredDepartureTest`, `MemberRecordTest`, `StatusTableTest`, and `ForeignHistoryTest.restartWaitsUntilTheAbandonedHistoryIsRemoved`.
+
+## Later
+
+The reader no longer guesses: such files are [unconfirmed](../../decisions/durable-marks.md), and the expected failure is gone.

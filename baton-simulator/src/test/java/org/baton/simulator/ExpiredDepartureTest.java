@@ -1,7 +1,7 @@
 package org.baton.simulator;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.awaitFullArchive;
@@ -23,8 +23,6 @@ import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.disk.SimulatedDisk;
-import org.baton.testing.KnownIssue;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,22 +58,20 @@ final class ExpiredDepartureTest {
         .contains("member_failed", "diverges");
   }
 
-  @Test
-  void unverifiedFilesOfUnknownMembersAreNotRead() throws IOException {
-    assertIsNotRead(createDirectoryWithUnrelatedRecord(true));
-  }
+  /** Either release admitted the directory. The files equal the group's own from before those departures. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesOfUnknownMembersAreUnconfirmed(boolean hasUnverifiedFiles) throws IOException {
+    ArchivedMessages messages =
+        ArchivedMessages.open(createDirectoryWithUnrelatedRecord(hasUnverifiedFiles), Optional.of(2L));
+    List<Long> confirmed = new ArrayList<>();
+    List<Boolean> confirmations = new ArrayList<>();
 
-  @Test
-  @KnownIssue(
-      value = "L6: the files equal the group's own history from before those departures",
-      failure = "Expecting code to raise a throwable.")
-  void abandonedFilesThatTheOldReleaseAdmittedAreNotRead() throws IOException {
-    assertIsNotRead(createDirectoryWithUnrelatedRecord(false));
-  }
+    messages.read(messages.getFirstIndex(), Long.MAX_VALUE, it -> confirmed.add(it.index()));
+    messages.readWithUnconfirmed(messages.getFirstIndex(), Long.MAX_VALUE, (_, isConfirmed) -> confirmations.add(isConfirmed));
 
-  private static void assertIsNotRead(SimulatedDisk files) {
-    assertThatThrownBy(() -> ArchivedMessages.open(files, Optional.of(2L)))
-        .hasMessageContaining("no archive of its group's history");
+    assertThat(confirmed).isEmpty();
+    assertThat(confirmations).isNotEmpty().containsOnly(false);
   }
 
   /** The record has a full list of departures, and none of the archive's members. */

@@ -1,5 +1,7 @@
 package org.baton.cli.operator;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -22,6 +24,7 @@ import picocli.CommandLine.Parameters;
     name = "read",
     description = {
       "Print archived messages, one a line: index, sender, sequence number and payload.",
+ "It stops at the last index that the directory knows to be durable.",
       "The member may be running. With --json, the payload is exact, in Base64."
     },
     sortOptions = false,
@@ -29,9 +32,11 @@ import picocli.CommandLine.Parameters;
     exitCodeList = {
       "0:The whole range was printed.",
       "1:The output is incomplete: the archive is corrupt, has a gap, ends before --to or before its generation does, or a write failed.",
-      "2:Bad input, or the archive no longer has --from."
+      "2:Bad input, or the archive no longer has --from.",
+      "3:Without --to: the directory has nothing at --from, and no member archives into it."
     })
 final class ArchiveReadCommand implements Callable<Integer> {
+ private static final int EXIT_NOT_ARCHIVING = 3;
 
   @Parameters(paramLabel = "DIRECTORY", description = "An archive member's data directory.")
   private Path directory;
@@ -46,7 +51,7 @@ final class ArchiveReadCommand implements Callable<Integer> {
   @Option(
       names = "--to",
       paramLabel = "INDEX",
-      description = "The last index, inclusive. Default: the end of the archive.")
+      description = "The last index, inclusive. Default: the last durable one.")
   private @Nullable Long toIndex;
 
   @Option(
@@ -54,6 +59,11 @@ final class ArchiveReadCommand implements Callable<Integer> {
       paramLabel = "NUMBER",
       description = "Read the history from before a restart from disk. Default: the newest.")
   private @Nullable Long generation;
+
+  @Option(
+      names = "--unconfirmed",
+      description = "Also print, marked as unconfirmed, the messages that are not known to be durable. The group may have given their indexes to other messages.")
+  private boolean includesUnconfirmed;
 
   @Mixin private Console console;
 
@@ -63,7 +73,9 @@ final class ArchiveReadCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     long lastIndex = Objects.requireNonNullElse(toIndex, Long.MAX_VALUE);
     try (FileDisk disk = FileDisk.openReadOnly(directory)) {
-      ArchivedMessages messages = ArchivedMessages.open(disk, Optional.ofNullable(generation));
+      // Asked first, so that the last messages of a member that has just stopped are printed.
+ boolean isArchiving = disk.isArchiving();
+ ArchivedMessages messages = ArchivedMessages.open(disk, Optional.ofNullable(generation));
       long oldestIndex = messages.getFirstIndex();
       nextIndex = fromIndex != null ? fromIndex : oldestIndex;
       if (Math.min(nextIndex, lastIndex) < oldestIndex) {
@@ -87,24 +99,62 @@ final class ArchiveReadCommand implements Callable<Integer> {
       if (!printRange(messages, lastIndex)) {
         return AdminCommand.EXIT_FAILED;
       }
-      Optional<Long> endIndex = messages.findEndIndex();
-      if (toIndex == null && endIndex.isPresent() && nextIndex <= endIndex.get()) {
-        return reportIncomplete(
-            "the archive ends there, and its generation ends at index " + endIndex.get());
-      }
+      return reportEnd(messages, isArchiving && !messages.isSuperseded());
     } catch (CorruptFileException | CancellationException e) {
       return reportIncomplete(String.valueOf(e.getMessage()));
     }
-    return toIndex == null || nextIndex > lastIndex
-        ? ExitCode.OK
-        : reportIncomplete("the archive ends there, and --to is " + lastIndex);
+    }
+
+  /** {@code isArchiving} tells whether a member appends to the generation that was read. */
+  private int reportEnd(ArchivedMessages messages, boolean isArchiving) throws IOException {
+    if (toIndex != null) {
+      return nextIndex > toIndex
+          ? ExitCode.OK
+          : reportIncomplete(describeEnd(messages) + ", and --to is " + toIndex);
+    }
+    Optional<Long> endIndex = messages.findEndIndex();
+    if (endIndex.isPresent() && nextIndex <= endIndex.get()) {
+      return reportIncomplete(describeEnd(messages) + ", and its generation ends at index " + endIndex.get());
+    }
+    if (isArchiving) {
+      return ExitCode.OK;
+    }
+    boolean isEmptyPoll = fromIndex != null && nextIndex == fromIndex;
+    if (isEmptyPoll) {
+      nextIndex = Math.min(nextIndex, findEnd(messages));
+    }
+    console.printError(
+        "the output stops before index %d: %s, and the directory no longer archives; read any later messages from a running archive member's directory"
+            .formatted(nextIndex, describeEnd(messages)));
+    return isEmptyPoll ? EXIT_NOT_ARCHIVING : ExitCode.OK;
+  }
+
+  /** Returns the index after the last stored message. */
+  private static long findEnd(ArchivedMessages messages) throws IOException {
+    AtomicLong end = new AtomicLong(messages.listFirstIndexes().last());
+    messages.readWithUnconfirmed(end.get(), Long.MAX_VALUE, (_, _) -> end.incrementAndGet());
+    return end.get();
+  }
+
+  private String describeEnd(ArchivedMessages messages) throws IOException {
+    AtomicBoolean hasNext = new AtomicBoolean();
+    if (!includesUnconfirmed) {
+      messages.readWithUnconfirmed(nextIndex, nextIndex, (_, _) -> hasNext.set(true));
+    }
+    return hasNext.get()
+        ? "the messages from there on are not known to be durable (--unconfirmed prints them)"
+        : "the archive ends there";
   }
 
   /** Returns false if it has reported missing messages. */
   private boolean printRange(ArchivedMessages messages, long lastIndex) throws IOException {
     for (boolean isComplete = true; ; isComplete = false) {
       try {
-        messages.read(nextIndex, lastIndex, this::printMessage);
+        if (includesUnconfirmed) {
+ messages.readWithUnconfirmed(nextIndex, lastIndex, this::printMessage);
+ } else {
+ messages.read(nextIndex, lastIndex, message -> printMessage(message, true));
+ }
         return isComplete;
       } catch (IOException e) {
         Long resumeIndex = messages.listFirstIndexes().higher(nextIndex);
@@ -120,8 +170,7 @@ final class ArchiveReadCommand implements Callable<Integer> {
     }
   }
 
-  private void printMessage(Message message) {
-    MessageLine.printMessage(message, console);
+  private void printMessage(Message message, boolean isConfirmed) { MessageLine.printMessage(message, !isConfirmed, console);
     nextIndex = message.index() + 1;
   }
 

@@ -45,6 +45,12 @@ public interface Disk {
 
   void syncDirectory() throws IOException;
 
+  /**
+   * Tells other processes whether this directory receives the group's new messages. That ends with
+   * the process. Does not block.
+   */
+  default void setArchiving(boolean isArchiving) {}
+
   /** An open file. */
   interface File extends Closeable {
     long getSize() throws IOException;

@@ -134,13 +134,6 @@ public record ViewRecord(
         && otherHead.voters().isDisjointFrom(listMemberIds());
   }
 
-  /** Tells whether this record proves that its history continues that of {@code otherHead}. */
-  public boolean descendsFrom(Lineage.Head otherHead) {
-    return otherHead.generation().hasFounder()
-        ? lineage.contains(otherHead.generation())
-        : !otherHead.voters().isDisjointFrom(listMemberIds());
-  }
-
   /** Tells whether {@link #listMemberIds} has every voter of the generations without a founder. */
   public boolean listsAllLegacyVoters() {
     return departed.size() < MAX_DEPARTED_COUNT || !lineage.legacyMemberIds().isEmpty();

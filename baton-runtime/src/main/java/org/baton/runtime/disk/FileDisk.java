@@ -1,5 +1,6 @@
 package org.baton.runtime.disk;
 
+import static java.util.Objects.requireNonNull;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
@@ -46,6 +47,7 @@ public final class FileDisk implements Disk, Closeable {
   private final Set<FileChannel> openChannels = ConcurrentHashMap.newKeySet();
   private final StampedLock runningCalls = new StampedLock();
   private final AtomicBoolean closed = new AtomicBoolean();
+ private final AtomicBoolean isArchiving = new AtomicBoolean();
 
   private FileDisk(Path configuredPath, CompletableFuture<OpenDirectory> opening) {
     this.configuredPath = configuredPath.toAbsolutePath();
@@ -211,6 +213,21 @@ public final class FileDisk implements Disk, Closeable {
     try (Call _ = beginDirectoryCall()) {
       syncPath(getDirectory());
     }
+  }
+
+  @Override
+  public void setArchiving(boolean value) {
+    if (isArchiving.getAndSet(value) != value) {
+      Thread.ofPlatform()
+          .name("baton-disk-lock")
+          .daemon()
+          .start(() -> requireNonNull(awaitDirectory().lock()).updateArchiving(isArchiving::get));
+    }
+  }
+
+  /** Tells whether a member, in any process, has {@link #setArchiving} for this directory. */
+  public boolean isArchiving() {
+    return DirectoryLock.isArchiving(getDirectory());
   }
 
   private Path resolveForWriting(String name) throws IOException {

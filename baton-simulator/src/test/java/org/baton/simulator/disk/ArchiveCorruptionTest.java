@@ -162,10 +162,10 @@ class ArchiveCorruptionTest {
       }
     }
     assertThatThrownBy(() -> RecordFiles.read(copyWithFlippedByte("view", 7).disk, "view"))
-        .hasMessage("view: it has format version 6, and this release reads versions 2 to 4");
+        .hasMessage("view: it has format version 7, and this release reads versions 2 to 5");
     original.disk.setContent("view", ByteBuffer.wrap(content).putInt(4, 1).array());
     assertThatThrownBy(() -> RecordFiles.read(original.disk, "view"))
-        .hasMessage("view: it has format version 1, and this release reads versions 2 to 4");
+        .hasMessage("view: it has format version 1, and this release reads versions 2 to 5");
   }
 
   private String findNewestSnapshot() {

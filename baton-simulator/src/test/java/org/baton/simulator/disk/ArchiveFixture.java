@@ -103,7 +103,7 @@ final class ArchiveFixture {
     return new ArchiveReader.Entry(
         getPosition(slot - 1),
         getPosition(slot),
-        4,
+        5,
         List.of(createBlock(slot)),
         ByteBuffer.wrap(createContent(slot)));
   }

@@ -40,12 +40,13 @@ final class ArchiveFiles {
    * @param entries taken as a whole, by the commit or by the end of the session
    * @param retainedHashes if present, all other jars are deleted afterwards
    * @param marksEnd an {@link EndMark} follows the sync
+   * @param durablePosition how far the group had made the earlier batches durable
    */
   record Batch(
       List<JarWrite> jars,
       AtomicReference<List<PendingEntry>> entries,
       Optional<Set<String>> retainedHashes,
-      boolean marksEnd) {
+      boolean marksEnd, ArchivePosition durablePosition) {
     /** The caller closes the result. */
     List<PendingEntry> takeEntries() {
       return entries.getAndSet(List.of());
@@ -104,8 +105,8 @@ final class ArchiveFiles {
       jar.writeTo(this::writeJar);
     }
     long earlierBytes = disk.getSegmentBytes();
-    List<PendingEntry> entries = batch.takeEntries();
-    try {
+    List<PendingEntry> entries = batch.takeEntries(); try {
+ writer.markDurable(batch.durablePosition());
       for (PendingEntry entry : entries) {
         entry.writeTo(writer, compression);
       }
@@ -122,6 +123,12 @@ final class ArchiveFiles {
     }
     measureSpace();
     return new Commit(end, disk.getSegmentBytes() - earlierBytes);
+  }
+
+  /** See {@link ArchiveWriter#markDurable}. */
+  ArchivePosition markDurable(ArchivePosition position) throws IOException {
+    writer.markDurable(position);
+    return position;
   }
 
   /** Ends the segment before its size limit, and frees it if the newest snapshot covers it. */

@@ -44,12 +44,14 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   private final SyncReporter reporter;
   private final HeldEntryTransfer heldEntries;
   private final Timer leaveTimer;
+ private final Timer activityTimer;
   private final Timer retirementTimer;
   private boolean mayHaveArchives = true;
   private @Nullable Termination pendingLeave;
   private @Nullable DurabilityGate gate;
   private @Nullable Roster roster;
   private boolean isArchiving;
+ private boolean isRemoved;
 
   /** Null in a memory-only group, and in a group that this member's directory does not suit. */
   private @Nullable Durability durability;
@@ -82,7 +84,8 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
             this::reconcileArchiver);
     this.heldEntries = new HeldEntryTransfer(context, local, protocolExecutor, () -> isArchiving);
     this.leaveTimer = new Timer(context, this::terminateIfSynced);
-    this.retirementTimer = new Timer(context, this::retireFormerArchives);
+    this.activityTimer = new Timer(context, this::publishActivity);
+ this.retirementTimer = new Timer(context, this::retireFormerArchives);
     context.subscribe(OwnNode.SERVICE, this);
   }
 
@@ -177,6 +180,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
 
   @Override
   public void onRemoved(LogEntry finalEntry) {
+ isRemoved = true;
     if (durability == null || !durability.established()) {
       isArchiving = false;
       archiver.closeSession();
@@ -201,7 +205,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
         isArchiving
             && !archiver.hasFailed()
             && node.getExecutedPosition().isAfter(reporter.getPosition());
-    if (isRecording || isAppending) {
+    if (archiver.isDurableMarkDue() || (isRemoved && (isRecording || isAppending))) {
       leaveTimer.schedule(TimingConfig.DEFAULT.getBatchDelayNanos());
     } else {
       terminator.accept(requireNonNull(pendingLeave));
@@ -253,6 +257,16 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     boolean isGenerationRecorded =
         durability.established() && records.getSyncedRevision() == durability.getRevision();
     archiver.reconcile(durability, gate, isGenerationRecorded);
+    publishActivity();
+  }
+
+  /** Lets a reader of the directory tell an idle group from an archive that no longer follows it. */
+  private void publishActivity() {
+    boolean isActive = archiver.isWriting() && node.hasMajority();
+    local.platform().getDisk().orElseThrow().setArchiving(isActive);
+    if (isActive) {
+      activityTimer.scheduleIfIdle(AuditedDisk.INTERVAL_NANOS);
+    }
   }
 
   /** Returns why this member, with its data directory, must not be part of the group. */

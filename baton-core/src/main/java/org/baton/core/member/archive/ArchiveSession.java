@@ -36,8 +36,8 @@ final class ArchiveSession {
   /** An estimate of what an entry adds to its blocks. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-  /** Room for the header of a new segment, and for the end of the previous one. */
-  private static final long MIN_SEGMENT_RELEASE_BYTES = 8 << 10;
+  /** Room for a durable mark, or for the end of a segment and the header of the next. */
+ private static final long MIN_MARKER_SPACE_BYTES = 8 << 10;
 
   private record QueuedEntry(ArchivePosition position, PendingEntry entry, long byteCount) {}
 
@@ -60,7 +60,8 @@ final class ArchiveSession {
   private @Nullable ArchivePosition syncedPosition;
   private @Nullable ArchivePosition maxPosition;
   private ArchivePosition durablePosition = ArchivePosition.ORIGIN;
-  private ArchivePosition snapshotPosition = ArchivePosition.ORIGIN;
+  private ArchivePosition markedPosition = ArchivePosition.ORIGIN;
+ private ArchivePosition snapshotPosition = ArchivePosition.ORIGIN;
   private ArchivePosition releasedPosition = ArchivePosition.ORIGIN;
   private int unsyncedJarCount;
   private long backlogBytes;
@@ -157,10 +158,15 @@ final class ArchiveSession {
     return isEndMarked;
   }
 
-  /** A snapshot can make only the entries up to {@code position} obsolete. */
+  /** Only the entries up to {@code position} are readable, and can be made obsolete by a snapshot. */
   void setDurablePosition(ArchivePosition position) {
     durablePosition =
         syncedPosition != null && position.isAfter(syncedPosition) ? syncedPosition : position;
+  }
+
+  /** Tells whether readers have yet to learn of the durable position, and the disk has room for that. */
+  boolean isDurableMarkDue() {
+    return durablePosition.isAfter(markedPosition) && getUsableBytes() >= MIN_MARKER_SPACE_BYTES;
   }
 
   boolean isSnapshotDue() {
@@ -268,6 +274,7 @@ final class ArchiveSession {
       }
       startCommit(open);
       startSegmentRelease(open);
+ startDurableMark(open);
       startSnapshot(open);
       startAudit(open);
     }
@@ -318,7 +325,7 @@ final class ArchiveSession {
     }
     ArchiveFiles.Batch batch =
         new ArchiveFiles.Batch(
-            List.copyOf(jars), new AtomicReference<>(batchEntries), retained, marksEnd);
+            List.copyOf(jars), new AtomicReference<>(batchEntries), retained, marksEnd, durablePosition);
     lastBatch = batch;
     jars.clear();
     long estimatedBytes = byteCount;
@@ -331,6 +338,7 @@ final class ArchiveSession {
           batchLimitBytes =
               Math.max((long) (bytesPerNano * BATCH_DURATION.toNanos()), MIN_BATCH_LIMIT_BYTES);
           isEndMarked = marksEnd && batch.marksEnd();
+ markedPosition = batch.durablePosition();
           onCommitted(commit, estimatedBytes, batch.jars().size());
         },
         this::fail);
@@ -348,6 +356,20 @@ final class ArchiveSession {
     continueWork();
   }
 
+  /** Under load, each batch has the mark instead. */
+  private void startDurableMark(ArchiveFiles open) {
+    if (isDurableMarkDue() && !entryQueue.isBusy()) {
+      ArchivePosition position = durablePosition;
+      entryQueue.run(
+          () -> open.markDurable(position),
+          marked -> {
+            markedPosition = marked;
+            continueWork();
+          },
+          this::fail);
+    }
+  }
+
   /** A disk can fill before its last segment does, and only a segment that has ended is freed. */
   private void startSegmentRelease(ArchiveFiles open) {
     boolean hasSnapshotAtEnd =
@@ -358,7 +380,7 @@ final class ArchiveSession {
     if (isFull()
         && hasSnapshotAtEnd
         && snapshotPosition.isAfter(releasedPosition)
-        && open.getUsableBytes() >= MIN_SEGMENT_RELEASE_BYTES
+        && open.getUsableBytes() >= MIN_MARKER_SPACE_BYTES
         && !entryQueue.isBusy()) {
       releasedPosition = snapshotPosition;
       long requiredBytes = reserve.getRequiredBytes(entries.element().byteCount());

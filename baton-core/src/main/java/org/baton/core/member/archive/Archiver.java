@@ -172,6 +172,14 @@ final class Archiver {
         : session.hasFirstSnapshotFailed();
   }
 
+  boolean isWriting() {
+    return session != null && !hasFailed();
+  }
+
+  boolean isDurableMarkDue() {
+    return session != null && session.isDurableMarkDue() && !hasFailed();
+  }
+
   long getMaxSlotBytes() {
     return maxSlotBytes;
   }

@@ -292,8 +292,7 @@ public final class StreamConsumer {
               + getGate().getPosition().lastIndex();
       terminator.accept(new Termination(Termination.Cause.EVICTED, detail));
     } else {
-      (departure == null ? terminator : leaveHandler)
-          .accept(new Termination(Termination.Cause.LEFT, reason));
+      leaveHandler.accept(new Termination(Termination.Cause.LEFT, reason));
     }
   }
 

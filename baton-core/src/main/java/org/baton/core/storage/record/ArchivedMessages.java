@@ -1,5 +1,7 @@
 package org.baton.core.storage.record;
 
+import java.util.stream.Stream;
+import java.util.function.BiConsumer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,7 +12,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.baton.api.Application;
+
 import org.baton.api.Message;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.Generation;
@@ -30,8 +32,13 @@ public final class ArchivedMessages {
   /** In the order of their creation. Their ranges may overlap, and leave gaps. */
   private final List<Archive> archives;
 
+  /** Those of {@link #archives} that are known to be of the record's history. */
+  private final List<Archive> identifiedArchives;
+
+  private final long durableIndex;
+
   private ArchivedMessages(
-      Disk disk, Optional<ViewRecord> record, Generation generation, List<Archive> candidates) {
+      Disk disk, Optional<ViewRecord> record, Generation generation, List<Archive> candidates) throws IOException {
     this.disk = disk;
     this.record = record;
     this.generation = generation;
@@ -40,6 +47,8 @@ public final class ArchivedMessages {
             .filter(it -> ArchiveCatalog.getGeneration(it).equals(generation))
             .sorted(Comparator.comparing(Archive::getName))
             .toList();
+    this.identifiedArchives = archives.stream().filter(this::isIdentified).toList();
+    this.durableIndex = DurablePrefix.findLastIndex(record, generation, identifiedArchives);
   }
 
   /**
@@ -48,7 +57,7 @@ public final class ArchivedMessages {
    */
   public static ArchivedMessages open(Disk disk, Optional<Long> number) throws IOException {
     List<Archive> allArchives = new ArchiveCatalog(disk).listWithHistory();
-    Optional<MemberRecord> record = readRecord(disk);
+    Optional<ViewRecord> record = readRecord(disk).map(MemberRecord::view);
     List<Archive> archives = selectOwnArchives(disk, record, allArchives);
     List<Generation> generations =
         archives.stream().map(ArchiveCatalog::getGeneration).distinct().toList();
@@ -67,14 +76,14 @@ public final class ArchivedMessages {
               .formatted(disk, selected.size(), selectedNumber));
     }
     return new ArchivedMessages(
-        disk, record.map(MemberRecord::view), selected.getFirst(), archives);
+        disk, record, selected.getFirst(), archives);
   }
 
   private static List<Archive> selectOwnArchives(
-      Disk disk, Optional<MemberRecord> record, List<Archive> archives) throws IOException {
+      Disk disk, Optional<ViewRecord> record, List<Archive> archives) throws IOException {
     List<Archive> ownArchives = new ArrayList<>();
     for (Archive archive : archives) {
-      if (record.isEmpty() || mayBelongTo(record.get(), archive)) {
+      if (record.isEmpty() || !isForeign(archive, record.get())) {
         ownArchives.add(archive);
       }
     }
@@ -86,15 +95,18 @@ public final class ArchivedMessages {
     return ownArchives;
   }
 
-  /** Identifies an archive without a founder by its first senders. */
-  private static boolean mayBelongTo(MemberRecord record, Archive archive) {
+  private static boolean isForeign(Archive archive, ViewRecord record) {
     Generation generation = ArchiveCatalog.getGeneration(archive);
-    ViewRecord view = record.view();
-    boolean mayHaveExpiredSenders = !view.listsAllLegacyVoters() && !record.hasUnverifiedFiles();
-    return view.lineage().contains(generation)
-        && (generation.hasFounder()
-            || mayHaveExpiredSenders
-            || !sampleFirstSenders(archive).isDisjointFrom(view.listMemberIds()));
+    return !record.lineage().contains(generation)
+        || (!generation.hasFounder()
+            && record.listsAllLegacyVoters()
+            && sampleFirstSenders(archive).isDisjointFrom(record.listMemberIds()));
+  }
+
+  /** Only its senders identify an archive without a founder. */
+  private boolean isIdentified(Archive archive) {
+    List<Long> memberIds = record.map(ViewRecord::listMemberIds).orElse(List.of());
+    return generation.hasFounder() || sampleFirstSenders(archive).ids().stream().anyMatch(memberIds::contains);
   }
 
   private static MemberSample sampleFirstSenders(Archive archive) {
@@ -119,14 +131,31 @@ public final class ArchivedMessages {
   }
 
   /**
-   * Passes the archived messages from {@code firstIndex} to {@code lastIndex} to {@code consumer}.
-   * Each is valid only during its call. The last of them may not be accepted yet. The range ends at
-   * {@link #findRecoveredIndex} at the latest.
+   * Passes the messages from {@code firstIndex} to {@code lastIndex} to {@code consumer}, as far as
+   * they were {@linkplain DurablePrefix known to be durable} when this object was opened. Each is
+   * valid only during its call.
    *
    * @throws IOException if no archive has an intact copy of the next message, although it is not
    *     beyond their end
    */
   public void read(long firstIndex, long lastIndex, Consumer<Message> consumer) throws IOException {
+    readRange(identifiedArchives, firstIndex, Math.min(lastIndex, durableIndex), (message, _) -> consumer.accept(message));
+  }
+
+  /**
+   * Like {@link #read}, but includes the unconfirmed messages, which the group may never have
+   * delivered. {@code consumer} also gets whether the message is confirmed.
+   */
+  public void readWithUnconfirmed(long firstIndex, long lastIndex, BiConsumer<Message, Boolean> consumer) throws IOException {
+    readRange(
+        Stream.concat(identifiedArchives.stream(), archives.stream()).distinct().toList(),
+        firstIndex,
+        lastIndex,
+        (message, source) -> consumer.accept(message, message.index() <= durableIndex && identifiedArchives.contains(source)));
+  }
+
+  /** The range ends at {@link #findRecoveredIndex} at the latest. */
+  private void readRange(List<Archive> sources, long firstIndex, long lastIndex, BiConsumer<Message, Archive> consumer) throws IOException {
     long endIndex = Math.min(lastIndex, findRecoveredIndex().orElse(Long.MAX_VALUE));
     RangeReader range = new RangeReader(firstIndex, endIndex, consumer);
     // Listed first, so that neither a new segment looks like a gap, nor a writer prolongs the read.
@@ -137,8 +166,7 @@ public final class ArchivedMessages {
     do {
       failure = null;
       startIndex = range.nextIndex;
-      for (Archive archive : archives) {
-        if (range.nextIndex > endIndex) {
+      for (Archive archive : sources) { if (range.nextIndex > endIndex) {
           return;
         }
         try {
@@ -157,9 +185,7 @@ public final class ArchivedMessages {
     if (failure != null) {
       throw failure;
     }
-    if (range.nextIndex < lastSegmentIndex) {
-      throw new IOException(
-          "data directory " + disk + " does not contain index " + range.nextIndex);
+    if (range.nextIndex < lastSegmentIndex && range.nextIndex <= endIndex) { throw new IOException( "data directory " + disk + " does not contain index " + range.nextIndex + (sources.size() < archives.size() ? " in a file that is known to be of its group's history" : ""));
     }
   }
 
@@ -199,12 +225,12 @@ public final class ArchivedMessages {
   }
 
   /** Passes each message of a range once, in order. */
-  private static final class RangeReader implements Application {
+  private static final class RangeReader {
     private final long lastIndex;
-    private final Consumer<Message> consumer;
+    private final BiConsumer<Message, Archive> consumer;
     private long nextIndex;
 
-    RangeReader(long firstIndex, long lastIndex, Consumer<Message> consumer) {
+    RangeReader(long firstIndex, long lastIndex, BiConsumer<Message, Archive> consumer) {
       this.nextIndex = firstIndex;
       this.lastIndex = lastIndex;
       this.consumer = consumer;
@@ -214,7 +240,7 @@ public final class ArchivedMessages {
     long readArchive(Archive archive) throws IOException {
       try (ArchiveReader reader = archive.readFromIndex(nextIndex)) {
         for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
-          ArchivedSlot.decode(entry).replayTo(this, entry.previous().lastIndex());
+          ArchivedSlot.decode(entry).replayTo(message -> passMessage(message, archive), entry.previous().lastIndex());
           if (nextIndex > lastIndex) {
             break;
           }
@@ -223,11 +249,9 @@ public final class ArchivedMessages {
       }
     }
 
-    @Override
-    public void onMessage(Message message) {
+    private void passMessage(Message message, Archive source) {
       if (message.index() == nextIndex && nextIndex <= lastIndex) {
-        consumer.accept(message);
-        nextIndex++;
+        consumer.accept(message, source); nextIndex++;
       }
     }
   }

@@ -28,8 +28,7 @@ import org.baton.spi.codec.MalformedMessageException;
  * @param hasState whether the group's applications have state
  * @param memberIds the members that have used this directory, oldest first
  * @param promise the highest restart to which the earlier ones of them have agreed
- * @param hasUnverifiedFiles a record that did not prove to descend from this directory's has
- *     replaced it, so the earlier archives may be of an abandoned history
+ * @param hasUnverifiedFiles ignored. Release 0.3.0 stored it, so later fields must follow it
  */
 public record MemberRecord(
     String group,
@@ -187,8 +186,7 @@ public record MemberRecord(
     Optional<ForcedRestart> forced =
         forcedRestart.filter(
             it -> it.generation() == next.version().generation() && next.listVoters().size() == 1);
-    boolean isUnverified =
-        hasUnverifiedFiles || !view.findCommittedHead().map(next::descendsFrom).orElse(true);
-    return new MemberRecord(group, hasState, List.copyOf(ids), promise, next, forced, isUnverified);
+    
+    return new MemberRecord(group, hasState, List.copyOf(ids), promise, next, forced, hasUnverifiedFiles);
   }
 }

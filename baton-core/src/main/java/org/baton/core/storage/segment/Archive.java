@@ -1,5 +1,7 @@
 package org.baton.core.storage.segment;
 
+import org.baton.core.storage.segment.RecordHeader.RecordKind;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
@@ -28,6 +30,9 @@ public final class Archive {
 
   /** The older snapshot stands in if the newest turns out corrupt. */
   private static final int RETAINED_SNAPSHOT_COUNT = 2;
+
+  /** Bounds the search for a mark, which copied segments lack. A batch can span several segments. */
+  private static final int MARKED_SEGMENT_COUNT = 4;
 
   private static final String SEGMENT = "segment";
   private static final String SNAPSHOT = "snapshot";
@@ -101,6 +106,35 @@ public final class Archive {
 
   public ArchiveState inspect(InspectionObserver observer) throws IOException {
     return new ArchiveInspection(this, observer).inspectFiles();
+  }
+
+  /**
+   * Returns the last position that a snapshot or a {@link ArchiveWriter#markDurable mark} proves
+   * durable. It may be after the last entry.
+   */
+  public ArchivePosition findDurablePosition() throws IOException {
+    List<ArchivePosition> positions = new ArrayList<>(listSnapshots());
+    for (ArchivePosition start : listSegments().reversed().stream().limit(MARKED_SEGMENT_COUNT).toList()) {
+      Optional<ArchivePosition> mark = findDurableMark(start);
+      if (mark.isPresent()) {
+        positions.add(mark.get());
+        break;
+      }
+    }
+    return positions.stream()
+        .max(Comparator.comparingLong(ArchivePosition::slotIndex))
+        .orElse(ArchivePosition.ORIGIN);
+  }
+
+  private Optional<ArchivePosition> findDurableMark(ArchivePosition start) throws IOException {
+    try (RecordReader segment = openSegment(start)) {
+      return segment.getFormatVersion() < RecordHeader.FIRST_VERSION_WITH_DURABLE_MARKS
+          ? Optional.empty()
+          : segment.findLastHeader(RecordKind.DURABLE::equals).map(RecordHeader::position);
+    } catch (CorruptFileException | NoSuchFileException _) {
+      // A read that needs the segment reports that.
+      return Optional.empty();
+    }
   }
 
   /** Returns the position before the oldest retained entry. */

@@ -79,7 +79,9 @@ public final class ArchiveReader implements Closeable {
           return entry;
         }
         lastSkippedBookmark = getBookmark();
-      } else if (next.position().equals(position)) {
+      } else if (next.kind() == RecordKind.DURABLE) {
+ continue;
+ } else if (next.position().equals(position)) {
         syncedPosition = position;
         segmentEnded = next.kind() == RecordKind.END;
       } else {

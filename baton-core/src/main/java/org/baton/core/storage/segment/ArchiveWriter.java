@@ -20,6 +20,7 @@ public final class ArchiveWriter implements Closeable {
   private ArchivePosition segmentStart;
   private ArchivePosition end;
   private ArchivePosition syncedEnd;
+ private ArchivePosition durableEnd = ArchivePosition.ORIGIN;
 
   ArchiveWriter(Archive archive, ArchivePosition start, long segmentBytes) throws IOException {
     this.archive = archive;
@@ -53,6 +54,17 @@ public final class ArchiveWriter implements Closeable {
   public ArchivePosition sync() throws IOException {
     guard.runWrite(this::syncSegment);
     return syncedEnd;
+  }
+
+  /**
+   * Notes that the group has made the slots up to {@code position} durable, unless that is known.
+   * Does not sync: a lost mark only leaves an earlier one.
+   */
+  public void markDurable(ArchivePosition position) throws IOException {
+    if (position.isAfter(durableEnd)) {
+      durableEnd = position;
+      guard.runWrite(() -> segment.appendRecord(RecordKind.DURABLE, position));
+    }
   }
 
   /** Starts the next segment if this one is full. Only then can a snapshot make it obsolete. */

@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 record RecordHeader(
     RecordKind kind, int payloadLength, ArchivePosition position, int payloadChecksum) {
   static final int MAGIC = 0x4241_5441; // "BATA"
-  static final int FORMAT_VERSION = 4;
+  static final int FORMAT_VERSION = 5;
   static final int MIN_FORMAT_VERSION = 2;
+  static final int FIRST_VERSION_WITH_DURABLE_MARKS = 5;
   static final int PREAMBLE_BYTES = 8;
   static final int BYTES = 32;
   static final int MAX_PAYLOAD_BYTES = 1 << 30;
@@ -51,7 +52,12 @@ record RecordHeader(
     /** The last record of a complete file. In a segment, it implies that the next one exists. */
     END,
     /** A block of the entries that follow it in its segment. See {@link SegmentBlocks}. */
-    BLOCK
+    BLOCK,
+    /**
+     * The group has made the slots up to its position durable. It says nothing about this file's
+     * syncs. From version 5 on.
+     */
+    DURABLE
   }
 
   /** Returns the checksum of the remaining bytes of {@code parts}, without consuming them. */

@@ -1,5 +1,7 @@
 package org.baton.core.storage.segment;
 
+import java.util.function.Predicate;
+import java.util.Optional;
 import static org.baton.core.storage.segment.RecordHeader.FORMAT_VERSION;
 import static org.baton.core.storage.segment.RecordHeader.MIN_FORMAT_VERSION;
 
@@ -135,19 +137,23 @@ final class RecordReader implements Closeable {
    * invalid record before it was once durable: it is corrupt, not torn by a power loss.
    */
   boolean hasLaterSyncProof() throws IOException {
-    for (long start = offset; start + RecordHeader.BYTES <= size; start += SCAN_BYTES) {
-      int length = (int) Math.min(size - start, SCAN_BYTES + RecordHeader.BYTES - 1);
-      ByteBuffer bytes = readBytes(start, length);
-      for (int index = 0; index + RecordHeader.BYTES <= length; index++) {
+    return findLastHeader(kind -> kind == RecordKind.SYNCED || kind == RecordKind.END).isPresent();
+  }
+
+  /** Searches the unread bytes from their end, so a corrupt record hides no later header. */
+  Optional<RecordHeader> findLastHeader(Predicate<RecordKind> condition) throws IOException {
+    for (long end = size; end - offset >= RecordHeader.BYTES; end -= SCAN_BYTES) {
+      long start = Math.max(offset, end - SCAN_BYTES - RecordHeader.BYTES + 1);
+      ByteBuffer bytes = readBytes(start, (int) (end - start));
+      for (int index = bytes.limit() - RecordHeader.BYTES; index >= 0; index--) {
         RecordHeader header =
             RecordHeader.decode(bytes, index, originalName, start + index, formatVersion);
-        if (header != null
-            && (header.kind() == RecordKind.SYNCED || header.kind() == RecordKind.END)) {
-          return true;
+        if (header != null && condition.test(header.kind())) {
+          return Optional.of(header);
         }
       }
     }
-    return false;
+    return Optional.empty();
   }
 
   CorruptFileException createInvalidRecordError() {
