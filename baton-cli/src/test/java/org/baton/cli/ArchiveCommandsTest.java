@@ -100,14 +100,16 @@ class ArchiveCommandsTest {
     String seed = members.get("b").getSelf().address();
     joinMember("d", seed).whenJoined().get();
     members.get("a").leave().get();
-    assertThat(readArchive("--from=4").assertExitCode(3).errors()).contains("before index 4", "no longer archives");
+    assertThat(readArchive("--from=4").assertExitCode(3).errors())
+        .contains("before index 4", "no longer archives");
 
     MemberConfig config = createConfig("a").host("b").seeds(List.of(seed)).build();
     members.put("a", Baton.join(config, _ -> {}));
     members.get("a").whenJoined().get();
     members.get("b").multicast("fourth".getBytes(UTF_8)).get();
 
-    assertThat(readArchive("--from=9").assertExitCode(3).errors()).contains("before index 4", "no longer archives");
+    assertThat(readArchive("--from=9").assertExitCode(3).errors())
+        .contains("before index 4", "no longer archives");
     CommandResult remainder = readArchive("--from=3").assertExitCode(0);
     assertThat(remainder.output()).hasLineCount(1);
     assertThat(remainder.errors()).contains("no longer archives");
@@ -274,7 +276,10 @@ class ArchiveCommandsTest {
     survivor.whenJoined().get();
     assertThat(survivor.multicast("fourth".getBytes(UTF_8)).get())
         .isInstanceOf(SendResult.Accepted.class);
-    await().untilAsserted(() -> assertThat(readArchive("--from=4").assertExitCode(0).output()).contains("fourth"));
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(readArchive("--from=4").assertExitCode(0).output()).contains("fourth"));
     assertThat(runAdmin("status").assertExitCode(0).output())
         .containsPattern("generation +\\d+ \\(forced restart after index 3\\)");
   }

@@ -96,15 +96,22 @@ class ReleaseDataDirectoryTest {
 
     for (String member : members.split(" ", -1)) {
       List<String> lines = printArchive(member, "--unconfirmed");
-      assertThat(lines).map(ReleaseDataDirectoryTest::describeJsonMessage).isEqualTo(messages.subList(firstIndex - 1, lastIndex));
-      assertThat(printArchive(member)).isEqualTo(lines.stream().filter(it -> !it.contains("\"unconfirmed\":true")).toList());
-      }
+      assertThat(lines)
+          .map(ReleaseDataDirectoryTest::describeJsonMessage)
+          .isEqualTo(messages.subList(firstIndex - 1, lastIndex));
+      assertThat(printArchive(member))
+          .isEqualTo(lines.stream().filter(it -> !it.contains("\"unconfirmed\":true")).toList());
+    }
   }
 
   /** Those releases stored no mark, so only a snapshot or the view record is a proof. */
   @ParameterizedTest
   @CsvSource({
-    "0.1.0/killed, 78", "0.2.0/killed, 120", "0.3.0/killed, 123", "0.3.0/shut-down, 15", "0.3.0/pending-swap, 0"
+    "0.1.0/killed, 78",
+    "0.2.0/killed, 120",
+    "0.3.0/killed, 123",
+    "0.3.0/shut-down, 15",
+    "0.3.0/pending-swap, 0"
   })
   void archiveReadStopsAtTheLastProvenIndex(String name, int expectedCount) throws IOException {
     copyGroup(name);
@@ -258,11 +265,14 @@ class ReleaseDataDirectoryTest {
   }
 
   private List<String> readArchive(String member) {
-    return printArchive(member).stream().map(ReleaseDataDirectoryTest::describeJsonMessage).toList();
+    return printArchive(member).stream()
+        .map(ReleaseDataDirectoryTest::describeJsonMessage)
+        .toList();
   }
 
   private List<String> printArchive(String member, String... options) {
-    var command = new ArrayList<>(List.of("archive", "read", "--json", fixture.resolve(member).toString()));
+    var command =
+        new ArrayList<>(List.of("archive", "read", "--json", fixture.resolve(member).toString()));
     command.addAll(List.of(options));
     return CommandResult.execute(command).assertExitCode(0).output().lines().toList();
   }

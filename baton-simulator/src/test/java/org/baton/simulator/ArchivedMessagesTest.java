@@ -1,13 +1,9 @@
 package org.baton.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.baton.simulator.cluster.ClusterSettings;
-import org.baton.simulator.cluster.Cluster;
-import static org.baton.simulator.HistoryTest.readHashes;
-import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.baton.simulator.HistoryTest.readHashes;
+import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.getDisk;
 import static org.baton.simulator.RestartScripts.listArchiving;
@@ -22,9 +18,13 @@ import java.util.List;
 import java.util.Optional;
 import org.baton.core.platform.Disk;
 import org.baton.core.storage.record.ArchivedMessages;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Milestone;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reading the messages of a data directory. */
 final class ArchivedMessagesTest {
@@ -72,9 +72,18 @@ final class ArchivedMessagesTest {
           losePower(cluster, members);
           List<SimulatedMember> restarted = restart(cluster, others);
           awaitCondition(cluster, () -> cluster.listActive().equals(restarted), TIMEOUT);
-          int recoveredCount = (int) restarted.getFirst().getStatus().archive().restart().orElseThrow().recoveredIndex();
+          int recoveredCount =
+              (int)
+                  restarted
+                      .getFirst()
+                      .getStatus()
+                      .archive()
+                      .restart()
+                      .orElseThrow()
+                      .recoveredIndex();
 
-          assertThat(readIndexes(getDisk(cluster, members.getFirst()).getFiles())).hasSizeGreaterThan(recoveredCount);
+          assertThat(readIndexes(getDisk(cluster, members.getFirst()).getFiles()))
+              .hasSizeGreaterThan(recoveredCount);
           assertThat(readHashes(cluster, members.getFirst(), 1))
               .hasSizeBetween(earlier.size(), recoveredCount)
               .hasSizeGreaterThan(10);
@@ -99,7 +108,8 @@ final class ArchivedMessagesTest {
   @ValueSource(ints = {1, 4})
   void lastMessagesOfALeaverAreConfirmed(int memberCount) {
     runScript(
-        ClusterSettings.of(memberCount).withArchive(new ClusterSettings.Archive(Math.min(memberCount, 3), 1 << 20)),
+        ClusterSettings.of(memberCount)
+            .withArchive(new ClusterSettings.Archive(Math.min(memberCount, 3), 1 << 20)),
         cluster -> {
           SimulatedMember leaver = listArchiving(cluster).getLast();
           cluster.runFor(Duration.ofSeconds(1));
@@ -110,7 +120,8 @@ final class ArchivedMessagesTest {
         });
   }
 
-  private static void assertAllMessagesAreConfirmed(Cluster cluster, List<SimulatedMember> members) {
+  private static void assertAllMessagesAreConfirmed(
+      Cluster cluster, List<SimulatedMember> members) {
     for (SimulatedMember member : members) {
       assertThat(readHashes(cluster, member, 1))
           .isNotEmpty()

@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
@@ -9,6 +8,7 @@ import static org.baton.simulator.RestartScripts.restart;
 import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -58,17 +58,24 @@ final class ExpiredDepartureTest {
         .contains("member_failed", "diverges");
   }
 
-  /** Either release admitted the directory. The files equal the group's own from before those departures. */
+  /**
+   * Either release admitted the directory. The files equal the group's own from before those
+   * departures.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void filesOfUnknownMembersAreUnconfirmed(boolean hasUnverifiedFiles) throws IOException {
     ArchivedMessages messages =
-        ArchivedMessages.open(createDirectoryWithUnrelatedRecord(hasUnverifiedFiles), Optional.of(2L));
+        ArchivedMessages.open(
+            createDirectoryWithUnrelatedRecord(hasUnverifiedFiles), Optional.of(2L));
     List<Long> confirmed = new ArrayList<>();
     List<Boolean> confirmations = new ArrayList<>();
 
     messages.read(messages.getFirstIndex(), Long.MAX_VALUE, it -> confirmed.add(it.index()));
-    messages.readWithUnconfirmed(messages.getFirstIndex(), Long.MAX_VALUE, (_, isConfirmed) -> confirmations.add(isConfirmed));
+    messages.readWithUnconfirmed(
+        messages.getFirstIndex(),
+        Long.MAX_VALUE,
+        (_, isConfirmed) -> confirmations.add(isConfirmed));
 
     assertThat(confirmed).isEmpty();
     assertThat(confirmations).isNotEmpty().containsOnly(false);

@@ -1,13 +1,13 @@
 package org.baton.cli.operator;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.baton.api.Message;
 import org.baton.core.storage.record.ArchivedMessages;
 import org.baton.core.storage.segment.CorruptFileException;
@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
     name = "read",
     description = {
       "Print archived messages, one a line: index, sender, sequence number and payload.",
- "It stops at the last index that the directory knows to be durable.",
+      "It stops at the last index that the directory knows to be durable.",
       "The member may be running. With --json, the payload is exact, in Base64."
     },
     sortOptions = false,
@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
       "3:Without --to: the directory has nothing at --from, and no member archives into it."
     })
 final class ArchiveReadCommand implements Callable<Integer> {
- private static final int EXIT_NOT_ARCHIVING = 3;
+  private static final int EXIT_NOT_ARCHIVING = 3;
 
   @Parameters(paramLabel = "DIRECTORY", description = "An archive member's data directory.")
   private Path directory;
@@ -62,7 +62,8 @@ final class ArchiveReadCommand implements Callable<Integer> {
 
   @Option(
       names = "--unconfirmed",
-      description = "Also print, marked as unconfirmed, the messages that are not known to be durable. The group may have given their indexes to other messages.")
+      description =
+          "Also print, marked as unconfirmed, the messages that are not known to be durable. The group may have given their indexes to other messages.")
   private boolean includesUnconfirmed;
 
   @Mixin private Console console;
@@ -74,8 +75,8 @@ final class ArchiveReadCommand implements Callable<Integer> {
     long lastIndex = Objects.requireNonNullElse(toIndex, Long.MAX_VALUE);
     try (FileDisk disk = FileDisk.openReadOnly(directory)) {
       // Asked first, so that the last messages of a member that has just stopped are printed.
- boolean isArchiving = disk.isArchiving();
- ArchivedMessages messages = ArchivedMessages.open(disk, Optional.ofNullable(generation));
+      boolean isArchiving = disk.isArchiving();
+      ArchivedMessages messages = ArchivedMessages.open(disk, Optional.ofNullable(generation));
       long oldestIndex = messages.getFirstIndex();
       nextIndex = fromIndex != null ? fromIndex : oldestIndex;
       if (Math.min(nextIndex, lastIndex) < oldestIndex) {
@@ -103,7 +104,7 @@ final class ArchiveReadCommand implements Callable<Integer> {
     } catch (CorruptFileException | CancellationException e) {
       return reportIncomplete(String.valueOf(e.getMessage()));
     }
-    }
+  }
 
   /** {@code isArchiving} tells whether a member appends to the generation that was read. */
   private int reportEnd(ArchivedMessages messages, boolean isArchiving) throws IOException {
@@ -114,7 +115,8 @@ final class ArchiveReadCommand implements Callable<Integer> {
     }
     Optional<Long> endIndex = messages.findEndIndex();
     if (endIndex.isPresent() && nextIndex <= endIndex.get()) {
-      return reportIncomplete(describeEnd(messages) + ", and its generation ends at index " + endIndex.get());
+      return reportIncomplete(
+          describeEnd(messages) + ", and its generation ends at index " + endIndex.get());
     }
     if (isArchiving) {
       return ExitCode.OK;
@@ -151,10 +153,10 @@ final class ArchiveReadCommand implements Callable<Integer> {
     for (boolean isComplete = true; ; isComplete = false) {
       try {
         if (includesUnconfirmed) {
- messages.readWithUnconfirmed(nextIndex, lastIndex, this::printMessage);
- } else {
- messages.read(nextIndex, lastIndex, message -> printMessage(message, true));
- }
+          messages.readWithUnconfirmed(nextIndex, lastIndex, this::printMessage);
+        } else {
+          messages.read(nextIndex, lastIndex, message -> printMessage(message, true));
+        }
         return isComplete;
       } catch (IOException e) {
         Long resumeIndex = messages.listFirstIndexes().higher(nextIndex);
@@ -170,7 +172,8 @@ final class ArchiveReadCommand implements Callable<Integer> {
     }
   }
 
-  private void printMessage(Message message, boolean isConfirmed) { MessageLine.printMessage(message, !isConfirmed, console);
+  private void printMessage(Message message, boolean isConfirmed) {
+    MessageLine.printMessage(message, !isConfirmed, console);
     nextIndex = message.index() + 1;
   }
 

@@ -1,8 +1,8 @@
 package org.baton.cli.operator;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.baton.api.Message;
@@ -13,7 +13,12 @@ import org.baton.api.Peer;
  *
  * @param unconfirmed the message is not known to be durable. JSON omits false
  */
-record MessageLine(long index, Peer sender, long sequence, byte[] payload, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed) {
+record MessageLine(
+    long index,
+    Peer sender,
+    long sequence,
+    byte[] payload,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed) {
   static void printMessage(Message message, Console console) {
     printMessage(message, /* unconfirmed= */ false, console);
   }
@@ -26,7 +31,9 @@ record MessageLine(long index, Peer sender, long sequence, byte[] payload, @Json
   static void printMessage(Message message, boolean unconfirmed, Console console) {
     byte[] payload = new byte[message.payload().remaining()];
     message.payload().duplicate().get(payload);
-    var line = new MessageLine(message.index(), message.sender(), message.sequence(), payload, unconfirmed);
+    var line =
+        new MessageLine(
+            message.index(), message.sender(), message.sequence(), payload, unconfirmed);
     console.printResult(line, List.of(line.toString()));
     if (console.hasOutputFailed()) {
       throw new CancellationException(Console.OUTPUT_FAILURE);
@@ -35,6 +42,13 @@ record MessageLine(long index, Peer sender, long sequence, byte[] payload, @Json
 
   @Override
   public String toString() {
-    return (unconfirmed ? "unconfirmed " : "") + index + " " + sender + " " + sequence + " " + new String(payload, UTF_8);
+    return (unconfirmed ? "unconfirmed " : "")
+        + index
+        + " "
+        + sender
+        + " "
+        + sequence
+        + " "
+        + new String(payload, UTF_8);
   }
 }

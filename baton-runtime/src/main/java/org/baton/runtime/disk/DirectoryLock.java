@@ -1,27 +1,26 @@
 package org.baton.runtime.disk;
 
-import org.baton.core.text.PlainTextLogger;
-import org.slf4j.Logger;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileLock;
-import java.util.Map;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /**
  * Keeps other members out of a data directory, with a lock on the first byte of one of its files.
@@ -44,8 +43,8 @@ final class DirectoryLock implements Closeable {
   private @Nullable Object fileKey;
   private volatile boolean isWritable = true;
   private volatile boolean isArchiving;
- private @Nullable FileLock archivingLock;
- private boolean isLost;
+  private @Nullable FileLock archivingLock;
+  private boolean isLost;
 
   private DirectoryLock(Path configuredPath, Path directory) {
     this.configuredPath = configuredPath;
@@ -112,7 +111,8 @@ final class DirectoryLock implements Closeable {
     try (FileChannel _ = channel) {
       channel = opened;
       fileKey = null;
- archivingLock = null; }
+      archivingLock = null;
+    }
     if (opened.tryLock(MEMBER_OFFSET, 1, !isWritable) == null) {
       isLost = true;
       throw createInUseError();
@@ -168,7 +168,8 @@ final class DirectoryLock implements Closeable {
   public synchronized void close() throws IOException {
     try (FileChannel _ = channel) {
       channel = null;
- archivingLock = null; } finally {
+      archivingLock = null;
+    } finally {
       LOCKS_BY_DIRECTORY.remove(directory);
     }
   }

@@ -1,9 +1,9 @@
 package org.baton.runtime.disk;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.Closeable;
@@ -47,7 +47,7 @@ public final class FileDisk implements Disk, Closeable {
   private final Set<FileChannel> openChannels = ConcurrentHashMap.newKeySet();
   private final StampedLock runningCalls = new StampedLock();
   private final AtomicBoolean closed = new AtomicBoolean();
- private final AtomicBoolean isArchiving = new AtomicBoolean();
+  private final AtomicBoolean isArchiving = new AtomicBoolean();
 
   private FileDisk(Path configuredPath, CompletableFuture<OpenDirectory> opening) {
     this.configuredPath = configuredPath.toAbsolutePath();

@@ -46,7 +46,8 @@ final class ArchiveFiles {
       List<JarWrite> jars,
       AtomicReference<List<PendingEntry>> entries,
       Optional<Set<String>> retainedHashes,
-      boolean marksEnd, ArchivePosition durablePosition) {
+      boolean marksEnd,
+      ArchivePosition durablePosition) {
     /** The caller closes the result. */
     List<PendingEntry> takeEntries() {
       return entries.getAndSet(List.of());
@@ -105,8 +106,9 @@ final class ArchiveFiles {
       jar.writeTo(this::writeJar);
     }
     long earlierBytes = disk.getSegmentBytes();
-    List<PendingEntry> entries = batch.takeEntries(); try {
- writer.markDurable(batch.durablePosition());
+    List<PendingEntry> entries = batch.takeEntries();
+    try {
+      writer.markDurable(batch.durablePosition());
       for (PendingEntry entry : entries) {
         entry.writeTo(writer, compression);
       }

@@ -44,14 +44,14 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   private final SyncReporter reporter;
   private final HeldEntryTransfer heldEntries;
   private final Timer leaveTimer;
- private final Timer activityTimer;
+  private final Timer activityTimer;
   private final Timer retirementTimer;
   private boolean mayHaveArchives = true;
   private @Nullable Termination pendingLeave;
   private @Nullable DurabilityGate gate;
   private @Nullable Roster roster;
   private boolean isArchiving;
- private boolean isRemoved;
+  private boolean isRemoved;
 
   /** Null in a memory-only group, and in a group that this member's directory does not suit. */
   private @Nullable Durability durability;
@@ -85,7 +85,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     this.heldEntries = new HeldEntryTransfer(context, local, protocolExecutor, () -> isArchiving);
     this.leaveTimer = new Timer(context, this::terminateIfSynced);
     this.activityTimer = new Timer(context, this::publishActivity);
- this.retirementTimer = new Timer(context, this::retireFormerArchives);
+    this.retirementTimer = new Timer(context, this::retireFormerArchives);
     context.subscribe(OwnNode.SERVICE, this);
   }
 
@@ -180,7 +180,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
 
   @Override
   public void onRemoved(LogEntry finalEntry) {
- isRemoved = true;
+    isRemoved = true;
     if (durability == null || !durability.established()) {
       isArchiving = false;
       archiver.closeSession();
@@ -260,7 +260,9 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     publishActivity();
   }
 
-  /** Lets a reader of the directory tell an idle group from an archive that no longer follows it. */
+  /**
+   * Lets a reader of the directory tell an idle group from an archive that no longer follows it.
+   */
   private void publishActivity() {
     boolean isActive = archiver.isWriting() && node.hasMajority();
     local.platform().getDisk().orElseThrow().setArchiving(isActive);

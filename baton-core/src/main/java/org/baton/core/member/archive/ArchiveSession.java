@@ -37,7 +37,7 @@ final class ArchiveSession {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   /** Room for a durable mark, or for the end of a segment and the header of the next. */
- private static final long MIN_MARKER_SPACE_BYTES = 8 << 10;
+  private static final long MIN_MARKER_SPACE_BYTES = 8 << 10;
 
   private record QueuedEntry(ArchivePosition position, PendingEntry entry, long byteCount) {}
 
@@ -61,7 +61,7 @@ final class ArchiveSession {
   private @Nullable ArchivePosition maxPosition;
   private ArchivePosition durablePosition = ArchivePosition.ORIGIN;
   private ArchivePosition markedPosition = ArchivePosition.ORIGIN;
- private ArchivePosition snapshotPosition = ArchivePosition.ORIGIN;
+  private ArchivePosition snapshotPosition = ArchivePosition.ORIGIN;
   private ArchivePosition releasedPosition = ArchivePosition.ORIGIN;
   private int unsyncedJarCount;
   private long backlogBytes;
@@ -158,13 +158,18 @@ final class ArchiveSession {
     return isEndMarked;
   }
 
-  /** Only the entries up to {@code position} are readable, and can be made obsolete by a snapshot. */
+  /**
+   * Only the entries up to {@code position} are readable, and can be made obsolete by a snapshot.
+   */
   void setDurablePosition(ArchivePosition position) {
     durablePosition =
         syncedPosition != null && position.isAfter(syncedPosition) ? syncedPosition : position;
   }
 
-  /** Tells whether readers have yet to learn of the durable position, and the disk has room for that. */
+  /**
+   * Tells whether readers have yet to learn of the durable position, and the disk has room for
+   * that.
+   */
   boolean isDurableMarkDue() {
     return durablePosition.isAfter(markedPosition) && getUsableBytes() >= MIN_MARKER_SPACE_BYTES;
   }
@@ -274,7 +279,7 @@ final class ArchiveSession {
       }
       startCommit(open);
       startSegmentRelease(open);
- startDurableMark(open);
+      startDurableMark(open);
       startSnapshot(open);
       startAudit(open);
     }
@@ -325,7 +330,11 @@ final class ArchiveSession {
     }
     ArchiveFiles.Batch batch =
         new ArchiveFiles.Batch(
-            List.copyOf(jars), new AtomicReference<>(batchEntries), retained, marksEnd, durablePosition);
+            List.copyOf(jars),
+            new AtomicReference<>(batchEntries),
+            retained,
+            marksEnd,
+            durablePosition);
     lastBatch = batch;
     jars.clear();
     long estimatedBytes = byteCount;
@@ -338,7 +347,7 @@ final class ArchiveSession {
           batchLimitBytes =
               Math.max((long) (bytesPerNano * BATCH_DURATION.toNanos()), MIN_BATCH_LIMIT_BYTES);
           isEndMarked = marksEnd && batch.marksEnd();
- markedPosition = batch.durablePosition();
+          markedPosition = batch.durablePosition();
           onCommitted(commit, estimatedBytes, batch.jars().size());
         },
         this::fail);

@@ -74,7 +74,10 @@ public interface OwnNode {
     /** Replaces all other notifications for the slot that removes this member. */
     default void onRemoved(LogEntry finalEntry) {}
 
-    /** This member has left, and its removal, if any, is durable. It terminates once its disk has that too. */
+    /**
+     * This member has left, and its removal, if any, is durable. It terminates once its disk has
+     * that too.
+     */
     default void onLeft(Termination termination) {}
   }
 }

@@ -1,7 +1,5 @@
 package org.baton.core.storage.record;
 
-import java.util.stream.Stream;
-import java.util.function.BiConsumer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,8 +9,9 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-
+import java.util.stream.Stream;
 import org.baton.api.Message;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.Generation;
@@ -38,7 +37,8 @@ public final class ArchivedMessages {
   private final long durableIndex;
 
   private ArchivedMessages(
-      Disk disk, Optional<ViewRecord> record, Generation generation, List<Archive> candidates) throws IOException {
+      Disk disk, Optional<ViewRecord> record, Generation generation, List<Archive> candidates)
+      throws IOException {
     this.disk = disk;
     this.record = record;
     this.generation = generation;
@@ -75,8 +75,7 @@ public final class ArchivedMessages {
           "data directory %s has %d different histories as generation %d, and no view record that selects one"
               .formatted(disk, selected.size(), selectedNumber));
     }
-    return new ArchivedMessages(
-        disk, record, selected.getFirst(), archives);
+    return new ArchivedMessages(disk, record, selected.getFirst(), archives);
   }
 
   private static List<Archive> selectOwnArchives(
@@ -106,7 +105,8 @@ public final class ArchivedMessages {
   /** Only its senders identify an archive without a founder. */
   private boolean isIdentified(Archive archive) {
     List<Long> memberIds = record.map(ViewRecord::listMemberIds).orElse(List.of());
-    return generation.hasFounder() || sampleFirstSenders(archive).ids().stream().anyMatch(memberIds::contains);
+    return generation.hasFounder()
+        || sampleFirstSenders(archive).ids().stream().anyMatch(memberIds::contains);
   }
 
   private static MemberSample sampleFirstSenders(Archive archive) {
@@ -139,23 +139,32 @@ public final class ArchivedMessages {
    *     beyond their end
    */
   public void read(long firstIndex, long lastIndex, Consumer<Message> consumer) throws IOException {
-    readRange(identifiedArchives, firstIndex, Math.min(lastIndex, durableIndex), (message, _) -> consumer.accept(message));
+    readRange(
+        identifiedArchives,
+        firstIndex,
+        Math.min(lastIndex, durableIndex),
+        (message, _) -> consumer.accept(message));
   }
 
   /**
    * Like {@link #read}, but includes the unconfirmed messages, which the group may never have
    * delivered. {@code consumer} also gets whether the message is confirmed.
    */
-  public void readWithUnconfirmed(long firstIndex, long lastIndex, BiConsumer<Message, Boolean> consumer) throws IOException {
+  public void readWithUnconfirmed(
+      long firstIndex, long lastIndex, BiConsumer<Message, Boolean> consumer) throws IOException {
     readRange(
         Stream.concat(identifiedArchives.stream(), archives.stream()).distinct().toList(),
         firstIndex,
         lastIndex,
-        (message, source) -> consumer.accept(message, message.index() <= durableIndex && identifiedArchives.contains(source)));
+        (message, source) ->
+            consumer.accept(
+                message, message.index() <= durableIndex && identifiedArchives.contains(source)));
   }
 
   /** The range ends at {@link #findRecoveredIndex} at the latest. */
-  private void readRange(List<Archive> sources, long firstIndex, long lastIndex, BiConsumer<Message, Archive> consumer) throws IOException {
+  private void readRange(
+      List<Archive> sources, long firstIndex, long lastIndex, BiConsumer<Message, Archive> consumer)
+      throws IOException {
     long endIndex = Math.min(lastIndex, findRecoveredIndex().orElse(Long.MAX_VALUE));
     RangeReader range = new RangeReader(firstIndex, endIndex, consumer);
     // Listed first, so that neither a new segment looks like a gap, nor a writer prolongs the read.
@@ -166,7 +175,8 @@ public final class ArchivedMessages {
     do {
       failure = null;
       startIndex = range.nextIndex;
-      for (Archive archive : sources) { if (range.nextIndex > endIndex) {
+      for (Archive archive : sources) {
+        if (range.nextIndex > endIndex) {
           return;
         }
         try {
@@ -185,7 +195,15 @@ public final class ArchivedMessages {
     if (failure != null) {
       throw failure;
     }
-    if (range.nextIndex < lastSegmentIndex && range.nextIndex <= endIndex) { throw new IOException( "data directory " + disk + " does not contain index " + range.nextIndex + (sources.size() < archives.size() ? " in a file that is known to be of its group's history" : ""));
+    if (range.nextIndex < lastSegmentIndex && range.nextIndex <= endIndex) {
+      throw new IOException(
+          "data directory "
+              + disk
+              + " does not contain index "
+              + range.nextIndex
+              + (sources.size() < archives.size()
+                  ? " in a file that is known to be of its group's history"
+                  : ""));
     }
   }
 
@@ -240,7 +258,8 @@ public final class ArchivedMessages {
     long readArchive(Archive archive) throws IOException {
       try (ArchiveReader reader = archive.readFromIndex(nextIndex)) {
         for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
-          ArchivedSlot.decode(entry).replayTo(message -> passMessage(message, archive), entry.previous().lastIndex());
+          ArchivedSlot.decode(entry)
+              .replayTo(message -> passMessage(message, archive), entry.previous().lastIndex());
           if (nextIndex > lastIndex) {
             break;
           }
@@ -251,7 +270,8 @@ public final class ArchivedMessages {
 
     private void passMessage(Message message, Archive source) {
       if (message.index() == nextIndex && nextIndex <= lastIndex) {
-        consumer.accept(message, source); nextIndex++;
+        consumer.accept(message, source);
+        nextIndex++;
       }
     }
   }

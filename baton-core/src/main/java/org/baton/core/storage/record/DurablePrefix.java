@@ -39,6 +39,10 @@ public final class DurablePrefix {
 
   /** Release 0.1.0 did not store the generation of a view. */
   private static long getCommittedNumber(ViewRecord record) {
-    return record.views().stream().findFirst().map(DurableView::generation).filter(it -> it > 0).orElse(record.version().generation());
+    return record.views().stream()
+        .findFirst()
+        .map(DurableView::generation)
+        .filter(it -> it > 0)
+        .orElse(record.version().generation());
   }
 }

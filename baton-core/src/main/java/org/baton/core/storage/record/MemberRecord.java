@@ -165,7 +165,8 @@ public record MemberRecord(
     Optional<ForcedRestart> forced =
         forcedRestart.filter(
             it -> it.generation() == next.version().generation() && next.listVoters().size() == 1);
-    
-    return new MemberRecord(group, hasState, List.copyOf(ids), promise, next, forced, hasUnverifiedFiles);
+
+    return new MemberRecord(
+        group, hasState, List.copyOf(ids), promise, next, forced, hasUnverifiedFiles);
   }
 }

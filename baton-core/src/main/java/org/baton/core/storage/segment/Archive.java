@@ -1,10 +1,9 @@
 package org.baton.core.storage.segment;
 
-import org.baton.core.storage.segment.RecordHeader.RecordKind;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.ArchivePosition;
+import org.baton.core.storage.segment.RecordHeader.RecordKind;
 
 /**
  * One gapless run of slots on a disk, with snapshots. Its files are {@code
@@ -31,7 +31,9 @@ public final class Archive {
   /** The older snapshot stands in if the newest turns out corrupt. */
   private static final int RETAINED_SNAPSHOT_COUNT = 2;
 
-  /** Bounds the search for a mark, which copied segments lack. A batch can span several segments. */
+  /**
+   * Bounds the search for a mark, which copied segments lack. A batch can span several segments.
+   */
   private static final int MARKED_SEGMENT_COUNT = 4;
 
   private static final String SEGMENT = "segment";
@@ -114,7 +116,8 @@ public final class Archive {
    */
   public ArchivePosition findDurablePosition() throws IOException {
     List<ArchivePosition> positions = new ArrayList<>(listSnapshots());
-    for (ArchivePosition start : listSegments().reversed().stream().limit(MARKED_SEGMENT_COUNT).toList()) {
+    for (ArchivePosition start :
+        listSegments().reversed().stream().limit(MARKED_SEGMENT_COUNT).toList()) {
       Optional<ArchivePosition> mark = findDurableMark(start);
       if (mark.isPresent()) {
         positions.add(mark.get());

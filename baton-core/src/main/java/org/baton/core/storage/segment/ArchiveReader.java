@@ -80,8 +80,8 @@ public final class ArchiveReader implements Closeable {
         }
         lastSkippedBookmark = getBookmark();
       } else if (next.kind() == RecordKind.DURABLE) {
- continue;
- } else if (next.position().equals(position)) {
+        continue;
+      } else if (next.position().equals(position)) {
         syncedPosition = position;
         segmentEnded = next.kind() == RecordKind.END;
       } else {

@@ -20,7 +20,7 @@ public final class ArchiveWriter implements Closeable {
   private ArchivePosition segmentStart;
   private ArchivePosition end;
   private ArchivePosition syncedEnd;
- private ArchivePosition durableEnd = ArchivePosition.ORIGIN;
+  private ArchivePosition durableEnd = ArchivePosition.ORIGIN;
 
   ArchiveWriter(Archive archive, ArchivePosition start, long segmentBytes) throws IOException {
     this.archive = archive;

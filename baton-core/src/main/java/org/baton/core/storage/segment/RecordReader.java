@@ -1,13 +1,13 @@
 package org.baton.core.storage.segment;
 
-import java.util.function.Predicate;
-import java.util.Optional;
 import static org.baton.core.storage.segment.RecordHeader.FORMAT_VERSION;
 import static org.baton.core.storage.segment.RecordHeader.MIN_FORMAT_VERSION;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.storage.segment.RecordHeader.RecordKind;
