@@ -17,9 +17,7 @@ import org.baton.api.Snapshot;
 import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.assembly.ManagedMember;
-import org.baton.core.member.transfer.SnapshotDelay;
 import org.baton.core.text.PlainTextLogger;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**

@@ -143,8 +143,7 @@ public final class LocalSocketServer implements AutoCloseable {
       if (version != PROTOCOL_VERSION) {
         throw new HandshakeException(
             ErrorCode.UNSUPPORTED_VERSION,
-            "HELLO has protocol version %d, expected %d"
-                .formatted(version, PROTOCOL_VERSION));
+            "HELLO has protocol version %d, expected %d".formatted(version, PROTOCOL_VERSION));
       }
       if (!hello.getString().equals(config.group())) {
         throw new HandshakeException(

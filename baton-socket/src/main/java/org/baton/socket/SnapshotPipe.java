@@ -106,10 +106,7 @@ final class SnapshotPipe implements Snapshot {
 
   /** Returns null after the last chunk. */
   private synchronized byte @Nullable [] takeChunk() throws IOException {
-    waitOrFail(
-        () -> complete || !chunks.isEmpty(),
-        CLIENT_TIMEOUT,
-        "the client sent");
+    waitOrFail(() -> complete || !chunks.isEmpty(), CLIENT_TIMEOUT, "the client sent");
     if (failure != null) {
       throw new IOException(failure);
     }

@@ -85,7 +85,7 @@ class BusyClientTest extends SocketTestBase {
   private static void finishJoin(Joiner joiner) throws Exception {
     joiner.session().attach(joiner.member());
     joiner.client().skipTo(FrameType.RESTORE_END);
-      joiner.client().writeFrames(new FrameBuilder(FrameType.RESTORED));
+    joiner.client().writeFrames(new FrameBuilder(FrameType.RESTORED));
     joiner.member().whenJoined().get();
   }
 }

@@ -136,7 +136,7 @@ class ClientProgressTest extends SocketTestBase {
 
   private void acknowledgeRestore() throws IOException {
     client.skipTo(FrameType.RESTORE_END);
-      client.writeFrames(new FrameBuilder(FrameType.RESTORED));
+    client.writeFrames(new FrameBuilder(FrameType.RESTORED));
   }
 
   private void reportConsumed(long index) throws IOException {

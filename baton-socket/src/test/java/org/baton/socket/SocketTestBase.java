@@ -64,7 +64,8 @@ abstract class SocketTestBase {
 
   TestClient connectClient() throws IOException {
     TestClient connected = addResource(new TestClient(path));
-    connected.writeFrames(TestClient.createHello(LocalSocketServer.PROTOCOL_VERSION, TestClient.GROUP));
+    connected.writeFrames(
+        TestClient.createHello(LocalSocketServer.PROTOCOL_VERSION, TestClient.GROUP));
     return connected;
   }
 
