@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.baton.api.Message;
@@ -38,7 +37,6 @@ final class FrameWriter {
   private volatile long acceptedSequence;
   private long reportedSequence;
   private boolean ended;
-  private final AtomicLong writtenBytes = new AtomicLong();
   private volatile boolean isWriting;
   private volatile long lastWriteNanos = System.nanoTime();
 
@@ -125,7 +123,6 @@ final class FrameWriter {
     int maxBytes = Math.min(bytes.remaining(), MAX_BYTES_PER_WRITE);
     int byteCount = channel.write(bytes.slice(bytes.position(), maxBytes));
     bytes.position(bytes.position() + byteCount);
-    writtenBytes.addAndGet(byteCount);
     lastWriteNanos = System.nanoTime();
     updateQueue(
         () -> {
@@ -142,10 +139,6 @@ final class FrameWriter {
   /** Returns the {@link System#nanoTime} at which the last write ended. */
   long getLastWriteNanos() {
     return lastWriteNanos;
-  }
-
-  long getWrittenBytes() {
-    return writtenBytes.get();
   }
 
   void endOutput() {

@@ -3,6 +3,7 @@ package org.baton.core.storage.segment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.ArchivePosition;
+import org.baton.core.storage.segment.RecordHeader.RecordKind;
 
 /**
  * One gapless run of slots on a disk, with snapshots. Its files are {@code
@@ -28,6 +30,11 @@ public final class Archive {
 
   /** The older snapshot stands in if the newest turns out corrupt. */
   private static final int RETAINED_SNAPSHOT_COUNT = 2;
+
+  /**
+   * Bounds the search for a mark, which copied segments lack. A batch can span several segments.
+   */
+  private static final int MARKED_SEGMENT_COUNT = 4;
 
   private static final String SEGMENT = "segment";
   private static final String SNAPSHOT = "snapshot";
@@ -101,6 +108,36 @@ public final class Archive {
 
   public ArchiveState inspect(InspectionObserver observer) throws IOException {
     return new ArchiveInspection(this, observer).inspectFiles();
+  }
+
+  /**
+   * Returns the last position that a snapshot or a {@link ArchiveWriter#markDurable mark} proves
+   * durable. It may be after the last entry.
+   */
+  public ArchivePosition findDurablePosition() throws IOException {
+    List<ArchivePosition> positions = new ArrayList<>(listSnapshots());
+    for (ArchivePosition start :
+        listSegments().reversed().stream().limit(MARKED_SEGMENT_COUNT).toList()) {
+      Optional<ArchivePosition> mark = findDurableMark(start);
+      if (mark.isPresent()) {
+        positions.add(mark.get());
+        break;
+      }
+    }
+    return positions.stream()
+        .max(Comparator.comparingLong(ArchivePosition::slotIndex))
+        .orElse(ArchivePosition.ORIGIN);
+  }
+
+  private Optional<ArchivePosition> findDurableMark(ArchivePosition start) throws IOException {
+    try (RecordReader segment = openSegment(start)) {
+      return segment.getFormatVersion() < RecordHeader.FIRST_VERSION_WITH_DURABLE_MARKS
+          ? Optional.empty()
+          : segment.findLastHeader(RecordKind.DURABLE::equals).map(RecordHeader::position);
+    } catch (CorruptFileException | NoSuchFileException _) {
+      // A read that needs the segment reports that.
+      return Optional.empty();
+    }
   }
 
   /** Returns the position before the oldest retained entry. */
