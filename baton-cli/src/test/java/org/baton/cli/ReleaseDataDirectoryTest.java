@@ -1,6 +1,5 @@
 package org.baton.cli;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.baton.cli.ReleaseFixtures.copyFixture;
@@ -28,6 +27,7 @@ import org.baton.api.SwapRequest;
 import org.baton.transport.security.CredentialGenerator;
 import org.baton.transport.security.Role;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

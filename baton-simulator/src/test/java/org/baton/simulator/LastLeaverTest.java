@@ -1,11 +1,10 @@
 package org.baton.simulator;
 
-import java.util.stream.Stream;
-import static org.baton.simulator.RestartScripts.readRecord;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.assertNoGroupForms;
 import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.readRecord;
 import static org.baton.simulator.RestartScripts.restart;
 import static org.baton.simulator.RestartScripts.restartAll;
 import static org.baton.simulator.RestartScripts.runScript;
@@ -14,6 +13,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;

@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.simulator.cluster.ClusterSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import org.baton.core.storage.record.ArchivedMessages;
 import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;

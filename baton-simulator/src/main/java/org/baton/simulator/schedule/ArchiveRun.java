@@ -1,11 +1,11 @@
 package org.baton.simulator.schedule;
 
-import java.util.Collections;
-import org.baton.api.Peer;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.Member;
+import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
 import org.baton.checker.Invariant;
 import org.baton.simulator.cluster.AnswerPoller;
@@ -23,8 +23,8 @@ import org.baton.simulator.platform.Trace;
 
 /**
  * The steps of a run with disks. After each period of faults, the group must recover without an
- * operator, unless its last view had one member. A period damages one directory at most, so
- * nothing may be lost.
+ * operator, unless its last view had one member. A period damages one directory at most, so nothing
+ * may be lost.
  */
 final class ArchiveRun {
   private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(40);

@@ -213,8 +213,7 @@ final class Candidacy {
     unmetRequirement =
         Optional.of(
             "the restart is not yet stored by "
-                + RestartQuorum.formatNames(
-                    missing.isEmpty() ? List.of(self) : missing));
+                + RestartQuorum.formatNames(missing.isEmpty() ? List.of(self) : missing));
     return Optional.empty();
   }
 

@@ -1,7 +1,5 @@
 package org.baton.core.node.view;
 
-import org.baton.core.service.RepeatedCommand;
-import org.baton.core.state.Command;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -16,8 +14,10 @@ import org.baton.core.service.NodeMembers;
 import org.baton.core.service.NodeStream;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.RemovalNotice;
+import org.baton.core.service.RepeatedCommand;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.GroupState;
