@@ -27,6 +27,7 @@ import org.baton.api.SwapRequest;
 import org.baton.transport.security.CredentialGenerator;
 import org.baton.transport.security.Role;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,8 +96,28 @@ class ReleaseDataDirectoryTest {
     List<String> messages = selectMessages(readExpected("transcript.txt"));
 
     for (String member : members.split(" ", -1)) {
-      assertThat(readArchive(member)).isEqualTo(messages.subList(firstIndex - 1, lastIndex));
+      List<String> lines = printArchive(member, "--unconfirmed");
+      assertThat(lines)
+          .map(ReleaseDataDirectoryTest::describeJsonMessage)
+          .isEqualTo(messages.subList(firstIndex - 1, lastIndex));
+      assertThat(printArchive(member))
+          .isEqualTo(lines.stream().filter(it -> !it.contains("\"unconfirmed\":true")).toList());
     }
+  }
+
+  /** Those releases stored no mark, so only a snapshot or the view record is a proof. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.1.0/killed, 78",
+    "0.2.0/killed, 120",
+    "0.3.0/killed, 123",
+    "0.3.0/shut-down, 15",
+    "0.3.0/pending-swap, 0"
+  })
+  void archiveReadStopsAtTheLastProvenIndex(String name, int expectedCount) throws IOException {
+    copyGroup(name);
+
+    assertThat(printArchive("a")).hasSize(expectedCount);
   }
 
   @ParameterizedTest
@@ -163,6 +184,44 @@ class ReleaseDataDirectoryTest {
         });
   }
 
+  /** These releases wrote no seal. Member {@code a} left last, after {@code b}. */
+  @ParameterizedTest
+  @CsvSource({"0.1.0/shut-down", "0.2.0/shut-down", "0.3.0/shut-down"})
+  void viewOfOneRestartsOnceItsSecondLastLeaverAnswers(String name) throws IOException {
+    copyGroup(name);
+
+    launchMembers("a c");
+    waitUntilAsserted(
+        () ->
+            assertThat(getStatus().archive().pendingRestart())
+                .hasValueSatisfying(
+                    it -> assertThat(it.unmetRequirement()).contains("no answer from b#")));
+    startMembers("b");
+
+    for (Replica replica : replicas) {
+      assertThat(selectMessages(replica.application().getLines()))
+          .isEqualTo(selectMessages(readExpected("transcript.txt")));
+    }
+    assertThat(getStatus().archive().restart().orElseThrow().forced()).isFalse();
+  }
+
+  @Test
+  void soleFounderRestartsOnlyByForce() throws IOException {
+    copyGroup("0.3.0/sole-founder");
+
+    launchMembers("a");
+    waitUntilAsserted(
+        () ->
+            assertThat(getStatus().archive().pendingRestart())
+                .hasValueSatisfying(
+                    it -> assertThat(it.unmetRequirement()).contains("force the restart")));
+    assertThat(getMember().forceRestart()).succeedsWithin(Duration.ofMinutes(1));
+    startMembers("joiner");
+
+    assertThat(sendMessage())
+        .startsWith(selectMessages(readExpected("transcript.txt")).toArray(String[]::new));
+  }
+
   /** No directory is complete, so whichever restarts the group copies files of the release. */
   @ParameterizedTest
   @CsvSource({"0.1.0/active-jar", "0.2.0/active-jar", "0.3.0/active-jar"})
@@ -222,7 +281,7 @@ class ReleaseDataDirectoryTest {
     return expected;
   }
 
-  private void startMembers(String names) {
+  private void launchMembers(String names) {
     for (String name : names.split(" ", -1)) {
       MemberConfig config =
           MemberConfig.builder(GROUP, "127.0.0.1:0")
@@ -235,6 +294,10 @@ class ReleaseDataDirectoryTest {
       var application = new TranscriptApplication();
       replicas.add(new Replica(Baton.join(config, application), application));
     }
+  }
+
+  private void startMembers(String names) {
+    launchMembers(names);
     for (Replica replica : replicas) {
       assertThat(replica.member().whenJoined())
           .as(() -> replica.member().getStatus().toString())
@@ -245,9 +308,16 @@ class ReleaseDataDirectoryTest {
   }
 
   private List<String> readArchive(String member) {
-    var command = List.of("archive", "read", "--json", fixture.resolve(member).toString());
-    String output = CommandResult.execute(command).assertExitCode(0).output();
-    return output.lines().map(ReleaseDataDirectoryTest::describeJsonMessage).toList();
+    return printArchive(member).stream()
+        .map(ReleaseDataDirectoryTest::describeJsonMessage)
+        .toList();
+  }
+
+  private List<String> printArchive(String member, String... options) {
+    var command =
+        new ArrayList<>(List.of("archive", "read", "--json", fixture.resolve(member).toString()));
+    command.addAll(List.of(options));
+    return CommandResult.execute(command).assertExitCode(0).output().lines().toList();
   }
 
   private static String describeJsonMessage(String line) {
