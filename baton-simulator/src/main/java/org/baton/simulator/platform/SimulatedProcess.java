@@ -1,7 +1,5 @@
 package org.baton.simulator.platform;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -16,7 +14,9 @@ import java.nio.channels.SeekableByteChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -366,7 +366,7 @@ public final class SimulatedProcess implements Platform, Network {
       if (!shutDown) {
 
         long delayNanos = running.runOnce();
- setAlarm(bulkInboxes.isEmpty() ? delayNanos : 0);
+        setAlarm(bulkInboxes.isEmpty() ? delayNanos : 0);
       }
     } catch (AbandonedThreadError _) {
       Thread.interrupted();
@@ -380,7 +380,8 @@ public final class SimulatedProcess implements Platform, Network {
   /** With costs, bulk frames follow the control frames, as in the real transport. */
   private void readBulkFrames() {
     for (ArrayDeque<Frame> frames : List.copyOf(bulkInboxes.values())) {
-      for (long byteCount = 0; byteCount < MAX_BULK_BYTES_PER_TURN && !frames.isEmpty() && !shutDown; ) {
+      for (long byteCount = 0;
+          byteCount < MAX_BULK_BYTES_PER_TURN && !frames.isEmpty() && !shutDown; ) {
         byteCount += frames.element().getByteCount();
         deliverFrame(frames.remove());
       }

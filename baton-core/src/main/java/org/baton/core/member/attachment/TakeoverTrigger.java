@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Decides, on the node thread, when a follower takes over. Any decision is safe, because the term
  * fences the delegate.
  *
- * <p>A delegate's silence counts in {@link RunningTime}. A host that is paused or starved as a whole
- * therefore keeps its delegate, whose successor would be as slow. If terms are short nevertheless,
- * each one doubles the timeout, until a term lasts.
+ * <p>A delegate's silence counts in {@link RunningTime}. A host that is paused or starved as a
+ * whole therefore keeps its delegate, whose successor would be as slow. If terms are short
+ * nevertheless, each one doubles the timeout, until a term lasts.
  */
 public final class TakeoverTrigger {
   /** How often the standby looks at the delegate's heartbeat. */
@@ -103,7 +103,8 @@ public final class TakeoverTrigger {
 
   private void updateBackoff(long latestTerm, long nowNanos) {
     if (latestTerm != term) {
-      backoffNanos = term == 0 ? 0 : Math.clamp(2 * backoffNanos, TAKEOVER_TIMEOUT_NANOS, MAX_BACKOFF_NANOS);
+      backoffNanos =
+          term == 0 ? 0 : Math.clamp(2 * backoffNanos, TAKEOVER_TIMEOUT_NANOS, MAX_BACKOFF_NANOS);
       term = latestTerm;
       termStartNanos = nowNanos;
       isSuspecting = false;

@@ -171,7 +171,10 @@ final class LivenessTable {
     }
   }
 
-  /** The time in which no majority answered is nobody's silence, however it is split up. After a long outage, every node gets the full timeout to connect again. */
+  /**
+   * The time in which no majority answered is nobody's silence, however it is split up. After a
+   * long outage, every node gets the full timeout to connect again.
+   */
   private boolean advanceMajority(long newMajorityNanos) {
     if (newMajorityNanos <= majorityNanos) {
       return false;

@@ -76,7 +76,10 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
     context.provide(NodeMembers.SERVICE, this);
   }
 
-  /** Reads what the followers have written, one message of each in turn, within the turn's budget. {@code runHandler} takes ownership of each run. */
+  /**
+   * Reads what the followers have written, one message of each in turn, within the turn's budget.
+   * {@code runHandler} takes ownership of each run.
+   */
   public void pollFollowers(Consumer<SealedRun> runHandler) {
     acknowledgements.countAcknowledgements();
     boolean hasMessages;

@@ -46,8 +46,7 @@ class LivenessTableTest {
   /** The outage counts only as long as a healthy majority may take to answer. */
   @ParameterizedTest
   @CsvSource({"10, 740", "15, 0"})
-  void silenceRestartsOnlyAfterAnOutageThatExceedsAPause(
-      int outageRoundCount, int expectedMillis) {
+  void silenceRestartsOnlyAfterAnOutageThatExceedsAPause(int outageRoundCount, int expectedMillis) {
     runProbeRounds(1, 4);
     runProbeRounds(6, 2);
     runProbeRounds(outageRoundCount, 0);
