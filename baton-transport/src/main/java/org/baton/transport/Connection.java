@@ -1,5 +1,6 @@
 package org.baton.transport;
 
+import io.netty.channel.ChannelOption;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -23,8 +24,8 @@ import org.slf4j.Logger;
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = PlainTextLogger.getLogger(Connection.class);
 
-  /** Firewalls and tunnels forget a flow that is idle for as little as 30 s. */
-  private static final int KEEP_ALIVE_SECONDS = 20;
+  /** A probe every 20 s. Firewalls and tunnels forget a flow that is idle for as little as 30 s. */
+  private static final int PROBES_PER_IDLE_TIMEOUT = 3;
 
   final Peer remote;
   final Priority priority;
@@ -63,7 +64,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     certificates = new SessionCertificates(channel);
     decoder = channel.pipeline().get(FrameDecoder.class);
     decoder.setMaxFrameBytes(Network.MAX_FRAME_BYTES);
-    SocketBackend.setKeepAlive(channel, KEEP_ALIVE_SECONDS);
+    // With the stall timeout, one lost keep-alive would reset the connection. TCP repeats a probe.
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, false);
   }
 
   void addLink(Link link) {
@@ -143,10 +145,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Starts an orderly close after {@code timeoutNanos} without traffic. This side keeps reading
+   * Probes an idle connection, and starts an orderly close after {@code timeoutNanos} without a frame. This side keeps reading
    * until the peer closes, so a frame that crosses the notice is not lost.
    */
   void closeIfIdle(long nowNanos, long timeoutNanos) {
+    if (nowNanos - silence.getLastReadNanos() >= timeoutNanos / PROBES_PER_IDLE_TIMEOUT) {
+      sendProbe();
+    }
     if (used || (!closing && !channel.isWritable())) {
       used = false;
       idleSinceNanos = nowNanos;

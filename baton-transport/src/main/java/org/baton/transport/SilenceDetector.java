@@ -39,6 +39,10 @@ final class SilenceDetector {
     return isSilent;
   }
 
+  long getLastReadNanos() {
+    return lastReadNanos;
+  }
+
   void recordRead() {
     lastReadNanos = System.nanoTime();
     awaitsAnswer = false;

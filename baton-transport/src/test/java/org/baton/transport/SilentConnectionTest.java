@@ -1,5 +1,6 @@
 package org.baton.transport;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -51,6 +52,26 @@ class SilentConnectionTest {
       cluster.pollUntil(
           () -> !receiver.frames.isEmpty() || sender.getCounter("connect_failures") > 0);
       assertThat(receiver.getTexts()).containsExactly("queued");
+    }
+  }
+
+  /** A keep-alive of the kernel would be acknowledged by the proxy. */
+  @Test
+  void probesAnIdleConnectionWithItsOwnFrames() throws IOException {
+    cluster.idleTimeout = Duration.ofSeconds(2);
+    TestNode first = cluster.addNode();
+    TestNode second = cluster.addNode();
+    try (var proxy = new StallingProxy(second)) {
+      first.network.setStandbyPeers(List.of(proxy.peer));
+      second.network.setStandbyPeers(List.of(first.peer));
+      cluster.pollUntil(() -> first.getCounter("connections_established") == 2);
+      cluster.pollFor(Duration.ofSeconds(3));
+      assertThat(proxy.getConnectionCount()).isEqualTo(2);
+
+      proxy.stallOpenConnections();
+      cluster.pollUntil(() -> first.getCounter("connections_established") >= 4);
+
+      assertThat(first.downPeers).isEmpty();
     }
   }
 
