@@ -1,5 +1,10 @@
 package org.baton.runtime;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.concurrent.CompletableFuture;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.ThreadFactory;
@@ -7,7 +12,7 @@ import java.util.concurrent.ThreadFactory;
 /**
  * Lowers the priority of some threads while their member is a follower. A delegate's threads keep
  * theirs, because a safepoint waits for each of them, and stops the whole node meanwhile.
- * Priorities take effect only with bin/crowded.options. Thread-safe.
+ * Priorities take effect with bin/shared-cores.options, and more with bin/crowded.options. Thread-safe.
  */
 @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priorities.
 final class ThreadPriorities {
@@ -24,6 +29,12 @@ final class ThreadPriorities {
       this.followerPriority = followerPriority;
     }
   }
+
+  /** Linux raises a priority again only with CAP_SYS_NICE or a sufficient RLIMIT_NICE. */
+  private static final boolean IS_RESTORABLE = probeRestoration();
+
+  /** The index of the nice value among the fields of a thread's stat that follow its name. */
+  private static final int NICE_FIELD_INDEX = 16;
 
   private final Map<Thread, Role> roles = new WeakHashMap<>();
   private boolean isFollower;
@@ -47,6 +58,37 @@ final class ThreadPriorities {
   }
 
   private void updatePriority(Thread thread, Role role) {
-    thread.setPriority(isFollower ? role.followerPriority : role.delegatePriority);
+    thread.setPriority(isFollower && IS_RESTORABLE ? role.followerPriority : role.delegatePriority);
+  }
+
+  /** The JVM ignores a refused change, so this tries one, on a thread that then ends. */
+  private static boolean probeRestoration() {
+    var probe = new RestorationProbe();
+    Thread.ofPlatform().daemon().priority(Thread.NORM_PRIORITY).start(probe);
+    return probe.result.join();
+  }
+
+  /** Has no reference to the outer class, whose initialization waits for it. */
+  private static final class RestorationProbe implements Runnable {
+    final CompletableFuture<Boolean> result = new CompletableFuture<>();
+
+    @Override
+    public void run() {
+      try {
+        String initialNice = readNice();
+        Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
+        Thread.currentThread().setPriority(Thread.NORM_PRIORITY);
+        result.complete(readNice().equals(initialNice));
+      } catch (IOException _) {
+        // There is no such file outside Linux.
+      } finally {
+        result.complete(false);
+      }
+    }
+
+    private static String readNice() throws IOException {
+      String stat = Files.readString(Path.of("/proc/thread-self/stat"), ISO_8859_1);
+      return stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD_INDEX];
+    }
   }
 }
