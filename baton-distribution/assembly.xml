@@ -20,7 +20,6 @@
         <include>docs/**</include>
         <include>etc/**</include>
         <include>examples/**</include>
-        <include>journal/**</include>
         <include>licenses/**</include>
         <include>scenarios/**</include>
         <include>*.md</include>

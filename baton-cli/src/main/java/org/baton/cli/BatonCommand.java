@@ -85,7 +85,12 @@ public final class BatonCommand {
           undecodableInput.get(), System.getProperty("native.encoding"));
       System.exit(ExitCode.USAGE);
     }
-    // The models of the other subcommands would add about 150 ms to the start.
+    System.exit(executeCommand(arguments));
+  }
+
+  static int executeCommand(String[] arguments) {
+    // The models of the other subcommands would add about 150 ms to the start, and a member's class
+    // path lacks some of their classes.
     List<Class<?>> named =
         SUBCOMMANDS.stream()
             .filter(
@@ -100,7 +105,7 @@ public final class BatonCommand {
     if (named.stream().anyMatch(AdminCommand.class::isAssignableFrom)) {
       AdminClient.preloadLibraries();
     }
-    System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
+    return createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments);
   }
 
   /** The JVM has already replaced each byte that it could not decode with U+FFFD. */

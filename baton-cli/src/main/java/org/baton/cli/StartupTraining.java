@@ -15,8 +15,7 @@ import org.baton.runtime.BatonRuntime;
 /**
  * The training run for the launcher's ahead-of-time cache. It runs operator commands against a
  * member of its own on loopback, and then a warm-up. The argument is a directory with credentials
- * of the group "training". Creating them here would make every start verify the generator's signed
- * jars.
+ * of the group "training". It runs on a member's class path, which cannot create them.
  */
 public final class StartupTraining {
   private static final String GROUP = "training";
@@ -42,7 +41,7 @@ public final class StartupTraining {
         words.add("--group=" + GROUP);
         words.add("--credentials=" + directory);
         words.add("--identity=operator");
-        if (BatonCommand.createCommandLine().execute(words.toArray(String[]::new)) != 0) {
+        if (BatonCommand.executeCommand(words.toArray(String[]::new)) != 0) {
           throw new IllegalStateException("the training command '" + command + "' failed");
         }
       }

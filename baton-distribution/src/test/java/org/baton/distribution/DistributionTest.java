@@ -1,6 +1,7 @@
 package org.baton.distribution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.awaitility.Awaitility.await;
 import static org.baton.distribution.Installation.runProcess;
 
@@ -40,6 +41,11 @@ class DistributionTest {
 
     try {
       installation.runCommand("cluster", "up", "--members=1", "--rate=100");
+      String memberJar = installation.resolve("lib/baton-core-").toString();
+      assertThat(ProcessHandle.allProcesses().flatMap(it -> it.info().commandLine().stream()))
+          .filteredOn(it -> it.contains("baton.process.token") && it.contains(memberJar))
+          .singleElement(STRING)
+          .doesNotContain("baton-simulator", "baton-scenario", "baton-checker", "bcprov");
       assertThat(installation.runCommand("swap", "--jar=" + example.resolve("chain-order.jar")))
           .contains("completed", "chain@");
 

@@ -26,7 +26,8 @@ record MemberProcess(String name, long pid, String token) {
     // First, because the operating system may report only the start of a long command line.
     command.add(TOKEN_OPTION + token);
     command.addAll(jvmOptions);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    String classPath = System.getProperty("java.class.path");
+    command.addAll(List.of("-cp", System.getProperty("baton.member.class.path", classPath)));
     command.addAll(List.of(MAIN_CLASS, "member", "--json", "--name", name));
     command.addAll(options);
     Process process =
