@@ -246,6 +246,10 @@
             <systemPropertyVariables>
               <baton.home>${maven.multiModuleProjectDirectory}</baton.home>
             </systemPropertyVariables>
+            <!-- The temporary directory may be on tmpfs. -->
+            <environmentVariables>
+              <BATON_ALLOW_VOLATILE_DATA_DIRECTORY>true</BATON_ALLOW_VOLATILE_DATA_DIRECTORY>
+            </environmentVariables>
           </configuration>
         </plugin>
         <plugin>

@@ -47,6 +47,7 @@ class LocalGroup(ExitStack):
             "--bind=127.0.0.1:0",
             f"--credentials={self.credentials}",
             f"--data-directory={self._directory / name}",
+            "--allow-volatile-data-directory",
             *([f"--socket={path}"] if has_socket else []),
         ]
         if "--found" in options:

@@ -63,6 +63,10 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <!-- The temporary directory may be on tmpfs. -->
+          <environmentVariables>
+            <BATON_ALLOW_VOLATILE_DATA_DIRECTORY>true</BATON_ALLOW_VOLATILE_DATA_DIRECTORY>
+          </environmentVariables>
         </configuration>
       </plugin>
       <!-- "java -jar target/order-book.jar" finds its dependencies in target/lib. -->

@@ -1,5 +1,8 @@
 package org.baton.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -44,6 +47,23 @@ class MemberCommandTest {
     } finally {
       founder.destroyForcibly();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--check", "--found"})
+  void refusesADataDirectoryOnTmpfs(String option) throws Exception {
+    Path directory = Path.of("/dev/shm/baton-test-" + UUID.randomUUID());
+    ProcessBuilder builder = CommandProcess.createJvm(BatonCommand.class.getName(), "member", BIND, NO_SECURITY, "--group=orders", "--data-directory=" + directory, option);
+    builder.environment().remove("BATON_ALLOW_VOLATILE_DATA_DIRECTORY");
+
+    CommandResult result = CommandProcess.runToExit(builder);
+
+    assertThat(result.exitCode()).isPositive();
+    assertThat(result.errors()).contains("is on tmpfs", "allow-volatile-data-directory");
+    assertThat(directory).doesNotExist();
+    builder.command().removeLast();
+    builder.command().addAll(List.of("--check", "--allow-volatile-data-directory"));
+    CommandProcess.runToExit(builder).assertExitCode(0);
   }
 
   @Test

@@ -35,6 +35,7 @@ record Installation(Path directory) {
     builder.command().addAll(List.of(arguments));
     Map<String, String> environment = builder.environment();
     environment.keySet().removeIf(name -> name.startsWith("BATON_"));
+    environment.put("BATON_ALLOW_VOLATILE_DATA_DIRECTORY", "true");
     environment.put("JAVA_HOME", System.getProperty("java.home"));
     environment.put("BATON_CACHE_DIRECTORY", directory.resolve("cache").toString());
     environment.put("BATON_CLUSTER_DIRECTORY", directory.resolve("cluster").toString());

@@ -57,6 +57,6 @@ final class DirectMemoryLimit {
         config.compression(),
         config.sharedMemoryDirectory(),
         config.batchInterval(),
-        config.learnedSeeds());
+        config.learnedSeeds(), config.allowsVolatileDataDirectory());
   }
 }

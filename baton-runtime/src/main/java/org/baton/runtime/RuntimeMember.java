@@ -97,7 +97,7 @@ final class RuntimeMember implements ManagedMember {
     TcpNetwork network = TcpNetwork.bind(config);
     FileDisk disk = null;
     try {
-      disk = config.dataDirectory().map(RuntimeMember::openDisk).orElse(null);
+      disk = config.dataDirectory().map(it -> openDisk(it, config.allowsVolatileDataDirectory())).orElse(null);
       long sharedMemoryId =
           config
               .sharedMemoryDirectory()
@@ -132,9 +132,9 @@ final class RuntimeMember implements ManagedMember {
     }
   }
 
-  private static FileDisk openDisk(Path directory) {
+  private static FileDisk openDisk(Path directory, boolean mayBeVolatile) {
     try {
-      return FileDisk.open(directory);
+      return FileDisk.open(directory, mayBeVolatile);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the data directory " + directory + ": " + e, e);
     }

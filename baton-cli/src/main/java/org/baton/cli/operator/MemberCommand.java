@@ -1,5 +1,6 @@
 package org.baton.cli.operator;
 
+import org.baton.runtime.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -100,6 +101,9 @@ public final class MemberCommand implements Callable<Integer> {
         .map(files -> LoadedCredentials.load(files).getExpiry())
         .ifPresent(expiry -> CertificateExpiry.warnIfDue(console, expiry));
     if (checkOnly) {
+      if (config.dataDirectory().isPresent() && !config.allowsVolatileDataDirectory()) {
+        FileDisk.requirePersistence(config.dataDirectory().get());
+      }
       printSettings();
       return ExitCode.OK;
     }

@@ -75,6 +75,11 @@ final class MemberOptions {
   private @Nullable Path dataDirectory;
 
   @Option(
+      names = "--allow-volatile-data-directory",
+      description = "Accept a data directory on tmpfs or ramfs, where a reboot loses messages.")
+  private boolean allowsVolatileDataDirectory;
+
+  @Option(
       names = "--memory-only",
       description = "Keep nothing on disk. The crash of a majority then loses everything.")
   private boolean memoryOnly;
@@ -223,6 +228,7 @@ final class MemberOptions {
     }
     MemberConfig.Builder config = MemberConfig.builder(security.getGroup(), bindAddress);
     Optional.ofNullable(dataDirectory).ifPresentOrElse(config::dataDirectory, config::memoryOnly);
+ if (allowsVolatileDataDirectory) { config.allowVolatileDataDirectory(); }
     Optional.ofNullable(archiveMembers).ifPresent(config::archiveMembers);
     security
         .getCredentials(Role.MEMBER)

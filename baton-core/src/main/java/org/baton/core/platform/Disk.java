@@ -45,6 +45,9 @@ public interface Disk {
 
   void syncDirectory() throws IOException;
 
+  /** Asks that the next read of this range come from the device, and not from the page cache. */
+  default void dropCache(String name, long offset, long byteCount) throws IOException {}
+
   /**
    * Tells other processes whether this directory receives the group's new messages. That ends with
    * the process. Does not block.

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Disk} in one directory, which at most one member at a time can open for writing. */
 public final class FileDisk implements Disk, Closeable {
   private static final long OPEN_TIMEOUT_SECONDS = 5;
+ private static final Set<String> VOLATILE_FILE_SYSTEMS = Set.of("tmpfs", "ramfs", "devtmpfs", "rootfs");
 
   /** {@code lock} is null if the directory is open for reading only. */
   private record OpenDirectory(Path path, FileStore fileStore, @Nullable DirectoryLock lock) {}
@@ -54,31 +55,35 @@ public final class FileDisk implements Disk, Closeable {
     this.opening = opening;
   }
 
+  public static FileDisk open(Path directory) throws IOException {
+    return open(directory, /* mayBeVolatile= */ true);
+  }
+
   /**
-   * Creates the directory, accessible only to its owner, if it is missing, and locks it. A used
+ * Creates the directory, accessible only to its owner, if it is missing, and locks it. A used
    * directory on a read-only file system opens for reading, because a restart may need it.
    *
    * <p>A restart may also need the answer of a member whose disk hangs, so this method returns
    * after 5 s at the latest. Calls then wait for the lock, or throw {@link UncheckedIOException}.
+   *
+   * @param mayBeVolatile omits {@link #requirePersistence}
    */
-  public static FileDisk open(Path directory) throws IOException {
+  public static FileDisk open(Path directory, boolean mayBeVolatile) throws IOException {
     CompletableFuture<OpenDirectory> opening =
         CompletableFuture.supplyAsync(
-            () -> lockDirectory(directory),
+            () -> lockDirectory(directory, mayBeVolatile),
             Thread.ofPlatform().name("baton-disk-open").daemon()::start);
     try {
       opening.thenRun(() -> {}).completeOnTimeout(null, OPEN_TIMEOUT_SECONDS, SECONDS).join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof UncheckedIOException failure) {
-        throw failure.getCause();
-      }
-      throw e;
+        throw failure.getCause(); } throw e;
     }
     return new FileDisk(directory, opening);
   }
 
-  private static OpenDirectory lockDirectory(Path directory) {
-    try {
+  private static OpenDirectory lockDirectory(Path directory, boolean mayBeVolatile) { try {
+ if (!mayBeVolatile) { requirePersistence(directory); }
       createDurably(directory.toAbsolutePath());
       Path realPath = requireDirectory(directory);
       FileStore fileStore = Files.getFileStore(realPath);
@@ -88,6 +93,19 @@ public final class FileDisk implements Disk, Closeable {
           DirectoryLock.acquire(/* configuredPath= */ directory, /* directory= */ realPath));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Throws if {@code directory} is, or would be created, on a file system in memory. */
+  public static void requirePersistence(Path directory) throws IOException {
+    Path existing = directory.toAbsolutePath();
+    while (!Files.exists(existing)) {
+      existing = requireNonNull(existing.getParent());
+    }
+    String type = Files.getFileStore(existing).type();
+    if (VOLATILE_FILE_SYSTEMS.contains(type)) {
+      throw new IOException("data directory %s is on %s, so a reboot loses accepted messages; use a directory on a disk, or set allow-volatile-data-directory (in Java, allowVolatileDataDirectory)"
+              .formatted(directory, type));
     }
   }
 
@@ -212,6 +230,13 @@ public final class FileDisk implements Disk, Closeable {
   public void syncDirectory() throws IOException {
     try (Call _ = beginDirectoryCall()) {
       syncPath(getDirectory());
+    }
+  }
+
+  @Override
+  public void dropCache(String name, long offset, long byteCount) throws IOException {
+    try (Call _ = beginDirectoryCall()) {
+      Linux.dropPageCache(resolveName(name), offset, byteCount);
     }
   }
 

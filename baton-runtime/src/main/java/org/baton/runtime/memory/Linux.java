@@ -22,7 +22,8 @@ public final class Linux {
   static final int ROBUST_LIST_HEAD_BYTES = 24;
 
   private static final int AT_FDCWD = -100;
-  private static final int O_RDWR = 2;
+  private static final int O_RDONLY = 0;
+ private static final int O_RDWR = 2;
   private static final int O_CLOEXEC = 0x80000;
   private static final int F_OFD_GETLK = 36;
   private static final int F_OFD_SETLK = 37;
@@ -32,7 +33,8 @@ public final class Linux {
   private static final int STATFS_FFREE_OFFSET = 48;
   private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final int FALLOC_FL_PUNCH_HOLE = 2;
-  private static final int MADV_DONTDUMP = 16;
+  private static final int FADV_DONTNEED = 4;
+ private static final int MADV_DONTDUMP = 16;
   private static final int FUTEX_WAIT_BITSET = 9;
   private static final int FUTEX_WAKE_BITSET = 10;
   private static final int SCHED_ATTR_BYTES = 48;
@@ -66,6 +68,7 @@ public final class Linux {
     STATFS(137, 43),
     GETTID(186, 178),
     FUTEX(202, 98),
+ FADVISE(221, 223),
     OPENAT(257, 56),
     SET_ROBUST_LIST(273, 99),
     FALLOCATE(285, 47),
@@ -133,6 +136,21 @@ public final class Linux {
               && statfs.get(JAVA_LONG, STATFS_FILES_OFFSET) > 0
               && statfs.get(JAVA_LONG, STATFS_FFREE_OFFSET) >= 0;
       return isLimited ? statfs.get(JAVA_LONG, STATFS_FFREE_OFFSET) : Long.MAX_VALUE;
+    }
+  }
+
+  /** Evicts the clean pages of a range of the file from the page cache. Ignores any failure. */
+  public static void dropPageCache(Path path, long offset, long byteCount) {
+    if (!IS_AVAILABLE) {
+      return;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      long name = arena.allocateFrom(path.toString()).address();
+      long descriptor = SystemCall.OPENAT.invoke(AT_FDCWD, name, O_RDONLY | O_CLOEXEC, 0);
+      if (descriptor >= 0) {
+        SystemCall.FADVISE.invoke(descriptor, offset, byteCount, FADV_DONTNEED);
+        closeFile((int) descriptor);
+      }
     }
   }
 

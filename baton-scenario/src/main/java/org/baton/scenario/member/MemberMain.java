@@ -154,7 +154,7 @@ public final class MemberMain {
     if (scenario.archiveMembers().equals(OptionalInt.of(0))) {
       builder.memoryOnly();
     } else {
-      builder.dataDirectory(Path.of(settings.dataDirectory()));
+      builder.dataDirectory(Path.of(settings.dataDirectory())).allowVolatileDataDirectory();
       scenario.archiveMembers().ifPresent(builder::archiveMembers);
     }
     findPath(settings.credentialsDirectory())

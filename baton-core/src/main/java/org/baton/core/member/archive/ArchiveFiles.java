@@ -185,6 +185,11 @@ final class ArchiveFiles {
     supersedesOthers = true;
   }
 
+  /** Tells whether a restart from this archive may need the file. Does not block. */
+  boolean needsFile(String name) {
+    return disk.isTracking(name);
+  }
+
   boolean isOnlyArchive() {
     return onlyArchive;
   }

@@ -1,5 +1,9 @@
 package org.baton.core.member.archive;
 
+import org.baton.core.storage.segment.HistoryFile;
+import org.baton.core.storage.record.ArchiveCatalog;
+import java.io.IOException;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -34,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Brings this member's disk in line with the replicated {@link Durability}. */
 public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
+  /** The pauses between two passes. History has its own, because one can take many hours. */
+  private static final long SCRUB_INTERVAL_NANOS = SECONDS.toNanos(10);
+
+  private static final long HISTORY_SCRUB_INTERVAL_NANOS = SECONDS.toNanos(30);
+
   private final LocalMember local;
   private final OwnNode node;
   private final Consumer<Termination> terminator;
@@ -43,7 +52,8 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   private final SnapshotScheduler snapshots;
   private final SyncReporter reporter;
   private final HeldEntryTransfer heldEntries;
-  private final Timer leaveTimer;
+  private final List<FileScrubber> scrubbers;
+ private final Timer leaveTimer;
   private final Timer activityTimer;
   private final Timer retirementTimer;
   private boolean mayHaveArchives = true;
@@ -83,6 +93,9 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
             reporter,
             this::reconcileArchiver);
     this.heldEntries = new HeldEntryTransfer(context, local, protocolExecutor, () -> isArchiving);
+    this.scrubbers = retention.isEmpty() ? List.of() : List.of(
+        new FileScrubber(context, local, protocolExecutor, name -> name.equals(MemberRecord.FILE_NAME) || ArchiveCatalog.isRestartFile(name), SCRUB_INTERVAL_NANOS, this::repairFile),
+        new FileScrubber(context, local, protocolExecutor, name -> HistoryFile.parseName(name).isPresent(), HISTORY_SCRUB_INTERVAL_NANOS, (_, _) -> {}));
     this.leaveTimer = new Timer(context, this::terminateIfSynced);
     this.activityTimer = new Timer(context, this::publishActivity);
     this.retirementTimer = new Timer(context, this::retireFormerArchives);
@@ -139,7 +152,10 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
       terminator.accept(conflict.get());
       return;
     }
-    gate = node.getDurabilityGate();
+    if (gate == null) {
+ scrubbers.forEach(FileScrubber::start);
+ }
+ gate = node.getDurabilityGate();
     if (roster != newRoster) {
       // A new leader may have lost the last report, and a joiner has not seen it.
       reporter.invalidate();
@@ -209,6 +225,14 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
       leaveTimer.schedule(TimingConfig.DEFAULT.getBatchDelayNanos());
     } else {
       terminator.accept(requireNonNull(pendingLeave));
+    }
+  }
+
+  private void repairFile(String name, IOException damage) {
+    if (name.equals(MemberRecord.FILE_NAME)) {
+      records.onWriteFailed(damage);
+    } else {
+      archiver.replaceArchiveOf(name, damage);
     }
   }
 

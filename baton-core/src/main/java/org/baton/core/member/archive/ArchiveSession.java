@@ -241,6 +241,12 @@ final class ArchiveSession {
         : Optional.empty();
   }
 
+  void failIfNeeded(String damagedName, Throwable cause) {
+    if (files != null && files.needsFile(damagedName)) {
+      fail(cause);
+    }
+  }
+
   /** Returns why this session cannot continue, or null. */
   @Nullable String getFailure() {
     return failure;

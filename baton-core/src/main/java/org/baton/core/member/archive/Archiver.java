@@ -172,6 +172,13 @@ final class Archiver {
         : session.hasFirstSnapshotFailed();
   }
 
+  /** Starts a new archive if the current one needs the file {@code damagedName}. */
+  void replaceArchiveOf(String damagedName, Throwable cause) {
+    if (session != null) {
+      session.failIfNeeded(damagedName, cause);
+    }
+  }
+
   boolean isWriting() {
     return session != null && !hasFailed();
   }

@@ -42,6 +42,10 @@ final class AuditedDisk implements Disk {
     }
   }
 
+  boolean isTracking(String name) {
+    return publishedFiles.containsKey(name);
+  }
+
   /** Throws unless each published file still has the bytes that were appended to it. */
   AuditedDisk verifyFiles() throws IOException {
     for (Map.Entry<String, CountingFile> entry : publishedFiles.entrySet()) {

@@ -229,7 +229,7 @@ public final class RecordKeeper {
     writeIfChanged();
   }
 
-  private void onWriteFailed(Throwable cause) {
+  void onWriteFailed(Throwable cause) {
     if (!failed) {
       LOG.error(
           "{} cannot write the view record in its data directory: {}",

@@ -36,7 +36,7 @@ public record MemberRecord(
     Optional<ForcedRestart> forcedRestart,
     boolean hasUnverifiedFiles) {
   private static final byte FORMAT_VERSION = 4;
-  private static final String FILE_NAME = "view";
+  public static final String FILE_NAME = "view";
   private static final VersionedCodec<MemberRecord> CODEC =
       new VersionedCodec<>("member record", FORMAT_VERSION, Codec.of(MemberRecord.class));
 

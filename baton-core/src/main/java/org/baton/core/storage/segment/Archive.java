@@ -36,7 +36,7 @@ public final class Archive {
    */
   private static final int MARKED_SEGMENT_COUNT = 4;
 
-  private static final String SEGMENT = "segment";
+  static final String SEGMENT = "segment";
   private static final String SNAPSHOT = "snapshot";
   private static final String NAME_PATTERN = "[a-z0-9_]+";
   static final String PREFIX_PATTERN = "(" + NAME_PATTERN + ")-(\\d{18})-(\\d{18})\\.";

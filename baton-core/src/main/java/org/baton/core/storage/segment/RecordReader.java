@@ -124,6 +124,15 @@ final class RecordReader implements Closeable {
     return true;
   }
 
+  long getOffset() {
+    return offset;
+  }
+
+  /** Does nothing unless the record at {@code recordOffset} is ahead. */
+  void skipTo(long recordOffset) {
+    offset = Math.max(offset, recordOffset);
+  }
+
   int getFormatVersion() {
     return formatVersion;
   }
