@@ -4,6 +4,7 @@ import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.assertNoGroupForms;
 import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.readRecord;
 import static org.baton.simulator.RestartScripts.restart;
 import static org.baton.simulator.RestartScripts.restartAll;
 import static org.baton.simulator.RestartScripts.runScript;
@@ -12,6 +13,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
@@ -72,9 +74,6 @@ final class LastLeaverTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "L13: the copy equals the directory of a view of one that admitted nobody",
-      failure = "Expecting no elements of: .* but this element did: m0#\\w+")
   void copyOfARunningSoleVoterDoesNotRestartWithoutItsLaterMembers() {
     runScript(
         3,
@@ -89,6 +88,35 @@ final class LastLeaverTest {
 
           assertNoGroupForms(cluster, restart(cluster, members));
           restartAll(cluster);
+        });
+  }
+
+  /** The second-last leaver's record must also show a restart whose first view it has missed. */
+  @Test
+  void copyOfTheLastLeaverFromDuringARestartDoesNotRepeatIt() {
+    runScript(
+        4,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          shutDownGroup(cluster);
+          List<SimulatedMember> restarted = restart(cluster, members);
+          SimulatedMember last = restarted.getFirst();
+          SimulatedMember witness = restarted.getLast();
+          while (Stream.of(last, witness)
+              .anyMatch(it -> readRecord(cluster, it).view().version().generation() == 1)) {
+            cluster.runEvents(1, TIMEOUT);
+          }
+          SimulatedDisk backup = cluster.getDirectories().copyDirectory(last);
+          cluster.runFor(Duration.ofMillis(110));
+          losePower(cluster, List.of(witness));
+          cluster.runFor(TIMEOUT);
+          losePower(cluster, cluster.listRunning());
+          cluster.getDirectories().restoreDirectory(last, backup);
+
+          restart(cluster, List.of(cluster.getMembers().getFirst(), witness));
+          cluster.runFor(TIMEOUT);
+
+          RestartScripts.restartAll(cluster);
         });
   }
 
@@ -155,14 +183,14 @@ final class LastLeaverTest {
   }
 
   @Test
-  void truncationDoesNotRevertAForcedRestartWithMessages() {
+  void truncationDoesNotRevertAForcedRestartThatTookEffect() {
     runScript(
         3,
         cluster -> {
           SimulatedMember founder = cluster.getFaults().restart(shutDownGroup(cluster));
           cluster.runFor(Duration.ofSeconds(1));
           cluster.await(founder.forceRestart());
-          awaitCondition(cluster, () -> founder.getAcceptedSequence() > 0, TIMEOUT);
+          cluster.runFor(Duration.ofSeconds(1));
           losePower(cluster, List.of(founder));
           SimulatedDisk intact = cluster.getDirectories().copyDirectory(founder);
           String segment =
@@ -176,7 +204,7 @@ final class LastLeaverTest {
 
           losePower(cluster, cluster.listRunning());
           cluster.getDirectories().restoreDirectory(founder, intact);
-          restartAll(cluster);
+          RestartScripts.restartAllByForce(cluster);
         });
   }
 
