@@ -62,7 +62,7 @@ public record MemberConfig(
     Optional<Path> sharedMemoryDirectory,
     Duration batchInterval,
     List<String> learnedSeeds,
- boolean allowsVolatileDataDirectory) {
+    boolean allowsVolatileDataDirectory) {
   /** One archive member per host, but at least 3 and at most 7. */
   public static final int AUTOMATIC_ARCHIVE_MEMBERS = 0;
 
@@ -146,7 +146,9 @@ public record MemberConfig(
         sharedMemoryDirectory,
         batchInterval,
         nextSeeds.stream()
-            .filter(seed -> !seeds.contains(seed) || learnedSeeds.contains(seed)).toList(), allowsVolatileDataDirectory);
+            .filter(seed -> !seeds.contains(seed) || learnedSeeds.contains(seed))
+            .toList(),
+        allowsVolatileDataDirectory);
   }
 
   private static void requireAddress(String setting, String address) {
@@ -180,7 +182,8 @@ public record MemberConfig(
     private long retentionBytes = 2L << 30;
     private @Nullable Path dataDirectory;
     private boolean memoryOnly;
- private boolean allowsVolatileDataDirectory = Boolean.parseBoolean(System.getenv("BATON_ALLOW_VOLATILE_DATA_DIRECTORY"));
+    private boolean allowsVolatileDataDirectory =
+        Boolean.parseBoolean(System.getenv("BATON_ALLOW_VOLATILE_DATA_DIRECTORY"));
     private int archiveMembers = AUTOMATIC_ARCHIVE_MEMBERS;
     private long snapshotIntervalBytes = 256 << 20;
     private long historyBytes = AUTOMATIC_HISTORY_BYTES;
@@ -260,9 +263,9 @@ public record MemberConfig(
     }
 
     /**
-     * Accepts a data directory on tmpfs or ramfs, where a reboot loses accepted messages. Use it for
-     * tests. Default: whether the environment has {@code BATON_ALLOW_VOLATILE_DATA_DIRECTORY=true}.
-     * See journal/bugs/archive/W23-unverified-files.md.
+     * Accepts a data directory on tmpfs or ramfs, where a reboot loses accepted messages. Use it
+     * for tests. Default: whether the environment has {@code
+     * BATON_ALLOW_VOLATILE_DATA_DIRECTORY=true}. See journal/bugs/archive/W23-unverified-files.md.
      */
     public Builder allowVolatileDataDirectory() {
       allowsVolatileDataDirectory = true;
@@ -270,7 +273,7 @@ public record MemberConfig(
     }
 
     /**
- * Disables the archive, on every member of a group or on none. A message is then accepted one
+     * Disables the archive, on every member of a group or on none. A message is then accepted one
      * disk sync and one ordering round earlier, but the crash of a majority ends the group and
      * loses everything. Use it only if the messages can be recreated. See
      * journal/decisions/archive-acceptance.md.
@@ -361,7 +364,9 @@ public record MemberConfig(
           historyAge,
           compression,
           sharedMemoryDirectory,
-          batchInterval, List.of(), allowsVolatileDataDirectory);
+          batchInterval,
+          List.of(),
+          allowsVolatileDataDirectory);
     }
   }
 }

@@ -1,8 +1,5 @@
 package org.baton.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,10 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(120)
@@ -53,7 +53,15 @@ class MemberCommandTest {
   @ValueSource(strings = {"--check", "--found"})
   void refusesADataDirectoryOnTmpfs(String option) throws Exception {
     Path directory = Path.of("/dev/shm/baton-test-" + UUID.randomUUID());
-    ProcessBuilder builder = CommandProcess.createJvm(BatonCommand.class.getName(), "member", BIND, NO_SECURITY, "--group=orders", "--data-directory=" + directory, option);
+    ProcessBuilder builder =
+        CommandProcess.createJvm(
+            BatonCommand.class.getName(),
+            "member",
+            BIND,
+            NO_SECURITY,
+            "--group=orders",
+            "--data-directory=" + directory,
+            option);
     builder.environment().remove("BATON_ALLOW_VOLATILE_DATA_DIRECTORY");
 
     CommandResult result = CommandProcess.runToExit(builder);

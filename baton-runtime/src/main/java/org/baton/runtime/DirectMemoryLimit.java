@@ -57,6 +57,7 @@ final class DirectMemoryLimit {
         config.compression(),
         config.sharedMemoryDirectory(),
         config.batchInterval(),
-        config.learnedSeeds(), config.allowsVolatileDataDirectory());
+        config.learnedSeeds(),
+        config.allowsVolatileDataDirectory());
   }
 }

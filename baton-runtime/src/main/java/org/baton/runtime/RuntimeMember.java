@@ -97,7 +97,11 @@ final class RuntimeMember implements ManagedMember {
     TcpNetwork network = TcpNetwork.bind(config);
     FileDisk disk = null;
     try {
-      disk = config.dataDirectory().map(it -> openDisk(it, config.allowsVolatileDataDirectory())).orElse(null);
+      disk =
+          config
+              .dataDirectory()
+              .map(it -> openDisk(it, config.allowsVolatileDataDirectory()))
+              .orElse(null);
       long sharedMemoryId =
           config
               .sharedMemoryDirectory()

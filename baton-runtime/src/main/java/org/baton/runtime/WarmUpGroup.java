@@ -133,7 +133,7 @@ final class WarmUpGroup implements AutoCloseable {
             .compression(template.compression());
     if (template.dataDirectory().isPresent()) {
       builder.dataDirectory(directory.resolve("data-" + members.size())).archiveMembers(1);
- builder.allowVolatileDataDirectory();
+      builder.allowVolatileDataDirectory();
     } else {
       builder.memoryOnly();
     }

@@ -33,8 +33,8 @@ final class FileScrubberTest {
         cluster -> {
           SimulatedMember member = listArchiving(cluster).getLast();
           SimulatedDisk files = corruptFile(cluster, member, suffix);
- // Otherwise the new archive is complete before the next status.
- cluster.getFaults().failSnapshots(member, Duration.ofSeconds(12));
+          // Otherwise the new archive is complete before the next status.
+          cluster.getFaults().failSnapshots(member, Duration.ofSeconds(12));
 
           awaitCondition(cluster, () -> !isSynced(cluster, member), TIMEOUT);
           awaitCondition(cluster, () -> isSynced(cluster, member), TIMEOUT);
@@ -77,7 +77,9 @@ final class FileScrubberTest {
           corruptFile(cluster, member, ".history");
           cluster.runFor(Duration.ofSeconds(70));
 
-          assertThat(cluster.getMembers()).map(FileScrubberTest::countCorruptFiles).containsExactly(0L, 0L, 1L);
+          assertThat(cluster.getMembers())
+              .map(FileScrubberTest::countCorruptFiles)
+              .containsExactly(0L, 0L, 1L);
         });
   }
 
@@ -86,14 +88,16 @@ final class FileScrubberTest {
     cluster.getWorkload().stop();
     cluster.runFor(Duration.ofSeconds(1));
     SimulatedDisk files = getDisk(cluster, member).getFiles();
-    String name = files.listFiles().stream().filter(it -> it.endsWith(suffix)).findFirst().orElseThrow();
+    String name =
+        files.listFiles().stream().filter(it -> it.endsWith(suffix)).findFirst().orElseThrow();
     files.flipBit(name, files.getSize(name) / 2);
     return files;
   }
 
   private static boolean isSynced(Cluster cluster, SimulatedMember member) {
     return cluster.listActive().getFirst().getStatus().archive().memberStates().stream()
-        .anyMatch(it -> it.member().equals(member.getSelf()) && it.state() == ArchiveMember.State.SYNCED);
+        .anyMatch(
+            it -> it.member().equals(member.getSelf()) && it.state() == ArchiveMember.State.SYNCED);
   }
 
   private static long countCorruptFiles(SimulatedMember member) {

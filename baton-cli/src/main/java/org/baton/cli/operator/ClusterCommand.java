@@ -123,7 +123,7 @@ public final class ClusterCommand {
       options.addAll(
           List.of(
               memoryOnly ? "--memory-only" : "--data-directory=" + directory.getDataDirectory(name),
- "--allow-volatile-data-directory",
+              "--allow-volatile-data-directory",
               "--bind=127.0.0.1:0",
               "--http-bind=0",
               "--group=" + ClusterDirectory.GROUP,

@@ -1,6 +1,5 @@
 package org.baton.cli.operator;
 
-import org.baton.runtime.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import org.baton.cli.daemon.MemberDaemon;
 import org.baton.cli.daemon.SocketOptions;
 import org.baton.cli.daemon.SyntheticLoad;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.runtime.disk.FileDisk;
 import org.baton.transport.security.LoadedCredentials;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -228,7 +228,9 @@ final class MemberOptions {
     }
     MemberConfig.Builder config = MemberConfig.builder(security.getGroup(), bindAddress);
     Optional.ofNullable(dataDirectory).ifPresentOrElse(config::dataDirectory, config::memoryOnly);
- if (allowsVolatileDataDirectory) { config.allowVolatileDataDirectory(); }
+    if (allowsVolatileDataDirectory) {
+      config.allowVolatileDataDirectory();
+    }
     Optional.ofNullable(archiveMembers).ifPresent(config::archiveMembers);
     security
         .getCredentials(Role.MEMBER)

@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Disk} in one directory, which at most one member at a time can open for writing. */
 public final class FileDisk implements Disk, Closeable {
   private static final long OPEN_TIMEOUT_SECONDS = 5;
- private static final Set<String> VOLATILE_FILE_SYSTEMS = Set.of("tmpfs", "ramfs", "devtmpfs", "rootfs");
+  private static final Set<String> VOLATILE_FILE_SYSTEMS =
+      Set.of("tmpfs", "ramfs", "devtmpfs", "rootfs");
 
   /** {@code lock} is null if the directory is open for reading only. */
   private record OpenDirectory(Path path, FileStore fileStore, @Nullable DirectoryLock lock) {}
@@ -60,7 +61,7 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   /**
- * Creates the directory, accessible only to its owner, if it is missing, and locks it. A used
+   * Creates the directory, accessible only to its owner, if it is missing, and locks it. A used
    * directory on a read-only file system opens for reading, because a restart may need it.
    *
    * <p>A restart may also need the answer of a member whose disk hangs, so this method returns
@@ -77,13 +78,18 @@ public final class FileDisk implements Disk, Closeable {
       opening.thenRun(() -> {}).completeOnTimeout(null, OPEN_TIMEOUT_SECONDS, SECONDS).join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof UncheckedIOException failure) {
-        throw failure.getCause(); } throw e;
+        throw failure.getCause();
+      }
+      throw e;
     }
     return new FileDisk(directory, opening);
   }
 
-  private static OpenDirectory lockDirectory(Path directory, boolean mayBeVolatile) { try {
- if (!mayBeVolatile) { requirePersistence(directory); }
+  private static OpenDirectory lockDirectory(Path directory, boolean mayBeVolatile) {
+    try {
+      if (!mayBeVolatile) {
+        requirePersistence(directory);
+      }
       createDurably(directory.toAbsolutePath());
       Path realPath = requireDirectory(directory);
       FileStore fileStore = Files.getFileStore(realPath);
@@ -104,7 +110,8 @@ public final class FileDisk implements Disk, Closeable {
     }
     String type = Files.getFileStore(existing).type();
     if (VOLATILE_FILE_SYSTEMS.contains(type)) {
-      throw new IOException("data directory %s is on %s, so a reboot loses accepted messages; use a directory on a disk, or set allow-volatile-data-directory (in Java, allowVolatileDataDirectory)"
+      throw new IOException(
+          "data directory %s is on %s, so a reboot loses accepted messages; use a directory on a disk, or set allow-volatile-data-directory (in Java, allowVolatileDataDirectory)"
               .formatted(directory, type));
     }
   }

@@ -23,7 +23,7 @@ public final class Linux {
 
   private static final int AT_FDCWD = -100;
   private static final int O_RDONLY = 0;
- private static final int O_RDWR = 2;
+  private static final int O_RDWR = 2;
   private static final int O_CLOEXEC = 0x80000;
   private static final int F_OFD_GETLK = 36;
   private static final int F_OFD_SETLK = 37;
@@ -34,7 +34,7 @@ public final class Linux {
   private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final int FALLOC_FL_PUNCH_HOLE = 2;
   private static final int FADV_DONTNEED = 4;
- private static final int MADV_DONTDUMP = 16;
+  private static final int MADV_DONTDUMP = 16;
   private static final int FUTEX_WAIT_BITSET = 9;
   private static final int FUTEX_WAKE_BITSET = 10;
   private static final int SCHED_ATTR_BYTES = 48;
@@ -68,7 +68,7 @@ public final class Linux {
     STATFS(137, 43),
     GETTID(186, 178),
     FUTEX(202, 98),
- FADVISE(221, 223),
+    FADVISE(221, 223),
     OPENAT(257, 56),
     SET_ROBUST_LIST(273, 99),
     FALLOCATE(285, 47),

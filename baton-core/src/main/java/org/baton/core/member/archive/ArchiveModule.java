@@ -1,11 +1,9 @@
 package org.baton.core.member.archive;
 
-import org.baton.core.storage.segment.HistoryFile;
-import org.baton.core.storage.record.ArchiveCatalog;
-import java.io.IOException;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,9 +23,11 @@ import org.baton.core.service.SwapPreparation;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.ViewRecord;
+import org.baton.core.storage.record.ArchiveCatalog;
 import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.storage.record.LogEntry;
 import org.baton.core.storage.record.MemberRecord;
+import org.baton.core.storage.segment.HistoryFile;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
@@ -53,7 +53,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   private final SyncReporter reporter;
   private final HeldEntryTransfer heldEntries;
   private final List<FileScrubber> scrubbers;
- private final Timer leaveTimer;
+  private final Timer leaveTimer;
   private final Timer activityTimer;
   private final Timer retirementTimer;
   private boolean mayHaveArchives = true;
@@ -93,9 +93,25 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
             reporter,
             this::reconcileArchiver);
     this.heldEntries = new HeldEntryTransfer(context, local, protocolExecutor, () -> isArchiving);
-    this.scrubbers = retention.isEmpty() ? List.of() : List.of(
-        new FileScrubber(context, local, protocolExecutor, name -> name.equals(MemberRecord.FILE_NAME) || ArchiveCatalog.isRestartFile(name), SCRUB_INTERVAL_NANOS, this::repairFile),
-        new FileScrubber(context, local, protocolExecutor, name -> HistoryFile.parseName(name).isPresent(), HISTORY_SCRUB_INTERVAL_NANOS, (_, _) -> {}));
+    this.scrubbers =
+        retention.isEmpty()
+            ? List.of()
+            : List.of(
+                new FileScrubber(
+                    context,
+                    local,
+                    protocolExecutor,
+                    name ->
+                        name.equals(MemberRecord.FILE_NAME) || ArchiveCatalog.isRestartFile(name),
+                    SCRUB_INTERVAL_NANOS,
+                    this::repairFile),
+                new FileScrubber(
+                    context,
+                    local,
+                    protocolExecutor,
+                    name -> HistoryFile.parseName(name).isPresent(),
+                    HISTORY_SCRUB_INTERVAL_NANOS,
+                    (_, _) -> {}));
     this.leaveTimer = new Timer(context, this::terminateIfSynced);
     this.activityTimer = new Timer(context, this::publishActivity);
     this.retirementTimer = new Timer(context, this::retireFormerArchives);
@@ -153,9 +169,9 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
       return;
     }
     if (gate == null) {
- scrubbers.forEach(FileScrubber::start);
- }
- gate = node.getDurabilityGate();
+      scrubbers.forEach(FileScrubber::start);
+    }
+    gate = node.getDurabilityGate();
     if (roster != newRoster) {
       // A new leader may have lost the last report, and a joiner has not seen it.
       reporter.invalidate();

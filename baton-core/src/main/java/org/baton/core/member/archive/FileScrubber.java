@@ -24,7 +24,9 @@ import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
 import org.slf4j.Logger;
 
-/** Verifies the checksums of some files of the data directory, pass after pass, in the background. */
+/**
+ * Verifies the checksums of some files of the data directory, pass after pass, in the background.
+ */
 final class FileScrubber {
   private static final Logger LOG = PlainTextLogger.getLogger(FileScrubber.class);
   private static final long STEP_BYTES = 2 << 20;
@@ -89,7 +91,9 @@ final class FileScrubber {
         });
   }
 
-  /** Blocks. A file of up to {@link #STEP_BYTES} is read at once, so it may be replaced at any time. */
+  /**
+   * Blocks. A file of up to {@link #STEP_BYTES} is read at once, so it may be replaced at any time.
+   */
   private Optional<Damage> verifyNextBytes() throws IOException {
     if (remainingNames.isEmpty()) {
       List<String> names = disk.listFiles().stream().filter(isSelected).sorted().toList();
@@ -119,7 +123,12 @@ final class FileScrubber {
 
   private void reportDamage(Damage damage) {
     if (reportedNames.add(damage.fileName())) {
-      LOG.error("{} finds the file {} in {} damaged: {}", local.self(), damage.fileName(), disk, damage.cause().toString());
+      LOG.error(
+          "{} finds the file {} in {} damaged: {}",
+          local.self(),
+          damage.fileName(),
+          disk,
+          damage.cause().toString());
       corruptFiles.increment();
     }
     onDamage.accept(damage.fileName(), damage.cause());

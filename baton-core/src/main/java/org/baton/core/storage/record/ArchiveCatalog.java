@@ -149,7 +149,8 @@ public record ArchiveCatalog(Disk disk) {
   /** Matches the complete segments, snapshots and jars, but no history. */
   public static boolean isRestartFile(String fileName) {
     return JAR_NAME.matcher(fileName).matches()
-        || (isArchiveFile(fileName) && (fileName.endsWith(".segment") || fileName.endsWith(".snapshot")));
+        || (isArchiveFile(fileName)
+            && (fileName.endsWith(".segment") || fileName.endsWith(".snapshot")));
   }
 
   /** Also matches an incomplete jar. */

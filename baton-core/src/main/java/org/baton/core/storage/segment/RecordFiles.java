@@ -10,9 +10,9 @@ import org.baton.core.state.ArchivePosition;
 /** Small files that are replaced as a whole. After a power loss, one has its old or new content. */
 public final class RecordFiles {
   /** Bounds the reads of one {@link #verify}. */
- private static final int MIN_RECORD_COST_BYTES = 256;
+  private static final int MIN_RECORD_COST_BYTES = 256;
 
- private RecordFiles() {}
+  private RecordFiles() {}
 
   /** Returns once {@code content} is durable. Two threads must not write one name at once. */
   public static void write(Disk disk, String name, byte[] content) throws IOException {
@@ -50,7 +50,8 @@ public final class RecordFiles {
    * @param offset 0, or that of the previous result
    * @throws CorruptFileException if a record that was synced is damaged
    */
-  public static Progress verify(Disk disk, String name, long offset, long maxBytes) throws IOException {
+  public static Progress verify(Disk disk, String name, long offset, long maxBytes)
+      throws IOException {
     String originalName =
         HistoryFile.parseName(name)
             .map(it -> new Archive(disk, it.archiveName()).getSegmentName(it.start()))
@@ -60,13 +61,15 @@ public final class RecordFiles {
       reader.skipTo(offset);
       for (long byteCount = 0; byteCount < maxBytes; ) {
         RecordReader.FileRecord next = reader.readRecord();
-        if (next == null && (!originalName.endsWith(Archive.SEGMENT) || reader.hasLaterSyncProof())) {
+        if (next == null
+            && (!originalName.endsWith(Archive.SEGMENT) || reader.hasLaterSyncProof())) {
           throw reader.createInvalidRecordError();
         }
         if (next == null || next.kind() == RecordHeader.RecordKind.END) {
           return new Progress(reader.getOffset(), true);
         }
-        byteCount += Math.max(RecordHeader.BYTES + next.payload().remaining(), MIN_RECORD_COST_BYTES);
+        byteCount +=
+            Math.max(RecordHeader.BYTES + next.payload().remaining(), MIN_RECORD_COST_BYTES);
       }
       return new Progress(reader.getOffset(), false);
     }
