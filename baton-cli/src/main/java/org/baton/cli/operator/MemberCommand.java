@@ -19,6 +19,7 @@ import org.baton.cli.daemon.MemberDaemon;
 import org.baton.cli.daemon.SocketOptions;
 import org.baton.cli.daemon.SyntheticLoad;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.runtime.disk.FileDisk;
 import org.baton.transport.security.LoadedCredentials;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -100,6 +101,9 @@ public final class MemberCommand implements Callable<Integer> {
         .map(files -> LoadedCredentials.load(files).getExpiry())
         .ifPresent(expiry -> CertificateExpiry.warnIfDue(console, expiry));
     if (checkOnly) {
+      if (config.dataDirectory().isPresent() && !config.allowsVolatileDataDirectory()) {
+        FileDisk.requirePersistence(config.dataDirectory().get());
+      }
       printSettings();
       return ExitCode.OK;
     }

@@ -1,7 +1,9 @@
 package org.baton.core.member.archive;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,9 +23,11 @@ import org.baton.core.service.SwapPreparation;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.ViewRecord;
+import org.baton.core.storage.record.ArchiveCatalog;
 import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.storage.record.LogEntry;
 import org.baton.core.storage.record.MemberRecord;
+import org.baton.core.storage.segment.HistoryFile;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
@@ -34,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Brings this member's disk in line with the replicated {@link Durability}. */
 public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
+  /** The pauses between two passes. History has its own, because one can take many hours. */
+  private static final long SCRUB_INTERVAL_NANOS = SECONDS.toNanos(10);
+
+  private static final long HISTORY_SCRUB_INTERVAL_NANOS = SECONDS.toNanos(30);
+
   private final LocalMember local;
   private final OwnNode node;
   private final Consumer<Termination> terminator;
@@ -43,6 +52,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   private final SnapshotScheduler snapshots;
   private final SyncReporter reporter;
   private final HeldEntryTransfer heldEntries;
+  private final List<FileScrubber> scrubbers;
   private final Timer leaveTimer;
   private final Timer activityTimer;
   private final Timer retirementTimer;
@@ -83,6 +93,25 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
             reporter,
             this::reconcileArchiver);
     this.heldEntries = new HeldEntryTransfer(context, local, protocolExecutor, () -> isArchiving);
+    this.scrubbers =
+        retention.isEmpty()
+            ? List.of()
+            : List.of(
+                new FileScrubber(
+                    context,
+                    local,
+                    protocolExecutor,
+                    name ->
+                        name.equals(MemberRecord.FILE_NAME) || ArchiveCatalog.isRestartFile(name),
+                    SCRUB_INTERVAL_NANOS,
+                    this::repairFile),
+                new FileScrubber(
+                    context,
+                    local,
+                    protocolExecutor,
+                    name -> HistoryFile.parseName(name).isPresent(),
+                    HISTORY_SCRUB_INTERVAL_NANOS,
+                    (_, _) -> {}));
     this.leaveTimer = new Timer(context, this::terminateIfSynced);
     this.activityTimer = new Timer(context, this::publishActivity);
     this.retirementTimer = new Timer(context, this::retireFormerArchives);
@@ -138,6 +167,9 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     if (conflict.isPresent()) {
       terminator.accept(conflict.get());
       return;
+    }
+    if (gate == null) {
+      scrubbers.forEach(FileScrubber::start);
     }
     gate = node.getDurabilityGate();
     if (roster != newRoster) {
@@ -209,6 +241,14 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
       leaveTimer.schedule(TimingConfig.DEFAULT.getBatchDelayNanos());
     } else {
       terminator.accept(requireNonNull(pendingLeave));
+    }
+  }
+
+  private void repairFile(String name, IOException damage) {
+    if (name.equals(MemberRecord.FILE_NAME)) {
+      records.onWriteFailed(damage);
+    } else {
+      archiver.replaceArchiveOf(name, damage);
     }
   }
 
