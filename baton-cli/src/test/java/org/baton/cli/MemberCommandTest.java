@@ -11,10 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(120)
@@ -44,6 +47,31 @@ class MemberCommandTest {
     } finally {
       founder.destroyForcibly();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--check", "--found"})
+  void refusesADataDirectoryOnTmpfs(String option) throws Exception {
+    Path directory = Path.of("/dev/shm/baton-test-" + UUID.randomUUID());
+    ProcessBuilder builder =
+        CommandProcess.createJvm(
+            BatonCommand.class.getName(),
+            "member",
+            BIND,
+            NO_SECURITY,
+            "--group=orders",
+            "--data-directory=" + directory,
+            option);
+    builder.environment().remove("BATON_ALLOW_VOLATILE_DATA_DIRECTORY");
+
+    CommandResult result = CommandProcess.runToExit(builder);
+
+    assertThat(result.exitCode()).isPositive();
+    assertThat(result.errors()).contains("is on tmpfs", "allow-volatile-data-directory");
+    assertThat(directory).doesNotExist();
+    builder.command().removeLast();
+    builder.command().addAll(List.of("--check", "--allow-volatile-data-directory"));
+    CommandProcess.runToExit(builder).assertExitCode(0);
   }
 
   @Test
