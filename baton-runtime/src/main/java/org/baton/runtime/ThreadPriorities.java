@@ -1,18 +1,20 @@
 package org.baton.runtime;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.concurrent.CompletableFuture;
-import java.nio.file.Path;
-import java.nio.file.Files;
+
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 
 /**
  * Lowers the priority of some threads while their member is a follower. A delegate's threads keep
  * theirs, because a safepoint waits for each of them, and stops the whole node meanwhile.
- * Priorities take effect with bin/shared-cores.options, and more with bin/crowded.options. Thread-safe.
+ * Priorities take effect with bin/shared-cores.options, and more with bin/crowded.options.
+ * Thread-safe.
  */
 @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priorities.
 final class ThreadPriorities {

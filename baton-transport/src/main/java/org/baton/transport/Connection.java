@@ -1,12 +1,12 @@
 package org.baton.transport;
 
-import io.netty.channel.ChannelOption;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -145,8 +145,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Probes an idle connection, and starts an orderly close after {@code timeoutNanos} without a frame. This side keeps reading
-   * until the peer closes, so a frame that crosses the notice is not lost.
+   * Probes an idle connection, and starts an orderly close after {@code timeoutNanos} without a
+   * frame. This side keeps reading until the peer closes, so a frame that crosses the notice is not
+   * lost.
    */
   void closeIfIdle(long nowNanos, long timeoutNanos) {
     if (nowNanos - silence.getLastReadNanos() >= timeoutNanos / PROBES_PER_IDLE_TIMEOUT) {

@@ -72,7 +72,9 @@ enum SocketBackend {
   /**
    * Replaces two defaults that suit the Internet (journal/decisions/transport-connections.md).
    * Linux waits at least 200 ms to retransmit a lost packet. BBR, where it is the default, paces
-   * each block by the connection's past rate, which delays bursts. The shorter timeout has a cost: CUBIC halves the window of an idle connection once per timeout, unless net.ipv4.tcp_slow_start_after_idle is 0.
+   * each block by the connection's past rate, which delays bursts. The shorter timeout has a cost:
+   * CUBIC halves the window of an idle connection once per timeout, unless
+   * net.ipv4.tcp_slow_start_after_idle is 0.
    */
   static void configureForShortPaths(Channel channel) {
     Socket socket = findNativeSocket(channel);
