@@ -93,12 +93,12 @@ class SlowConsumerHostTest {
       cluster.runFor(Duration.ofSeconds(3));
     }
     cluster.runFor(Duration.ofSeconds(slowSeconds - 3L * laggards.size()));
-    cluster.getFaults().pause(laggards.getFirst(), Duration.ofMillis(800));
+    cluster.getFaults().pause(laggards.getLast(), Duration.ofMillis(800));
 
     Scripts.awaitCondition(
         cluster,
         "catch-up of the laggards",
-        () -> countMissingMessages(cluster, laggards.subList(1, 3)) < 100,
+        () -> countMissingMessages(cluster, laggards.subList(0, 2)) < 100,
         Duration.ofSeconds(30));
   }
 

@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.core.memory.NodeCache;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -107,6 +108,10 @@ final class Attachment {
     Follower current = follower;
     boolean isReady = delegation.isDelegate() || (current != null && current.hasReadStream());
     return new NodeChoice(isReady ? selectedNodeId : 0, List.copyOf(unusableNodeIds));
+  }
+
+  NodeCache openCache() {
+    return Optional.ofNullable(memory).orElseThrow().openCache();
   }
 
   /** See {@link OwnNode#enter}. */

@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.core.memory.NodeCache;
 import org.baton.core.member.attachment.MemberPort;
 import org.baton.core.member.delivery.DurableOutput;
 import org.baton.core.member.delivery.StreamConsumer;
@@ -106,6 +107,11 @@ final class OwnNodeModule implements ProtocolModule, OwnNode {
   @Override
   public long getRevisionToMark() {
     return consumer.getRevisionToMark();
+  }
+
+  @Override
+  public NodeCache openCache() {
+    return attachment.openCache();
   }
 
   @Override

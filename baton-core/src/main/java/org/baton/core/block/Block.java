@@ -171,6 +171,11 @@ public final class Block {
         bytes.getLong(start + WRITER_OFFSET), bytes.getLong(start + SEQUENCE_OFFSET));
   }
 
+  /** Tells whether a result of {@link #sliceBytes} is compressed, without verifying it. */
+  static boolean peekIsCompressed(ByteBuffer bytes) {
+    return bytes.getInt(bytes.position() + COMPRESSION_OFFSET) != Compression.NONE.ordinal();
+  }
+
   /** Verifies a received block, and retains {@code bytes}. */
   public static Block parse(ByteBuf bytes) {
     requireHeader(bytes);
@@ -222,16 +227,18 @@ public final class Block {
    */
   public void writeShared(ByteBuffer target) {
     ByteBuffer uncompressed = target.slice(0, getUncompressedByteCount());
-    uncompressed
-        .put(0, view, 0, getMessagesOffset())
-        .putInt(COMPRESSION_OFFSET, Compression.NONE.ordinal());
-    Compressors.decompress(
-        compression, sliceMessages(), uncompressed.slice(getMessagesOffset(), getMessageBytes()));
-    uncompressed.putInt(0, computeChecksum(uncompressed));
+    writeUncompressed(uncompressed);
     if (isCompressed()) {
       target.put(uncompressed.limit(), view, 0, getByteCount());
     }
     target.putInt(target.limit() - Integer.BYTES, uncompressed.limit());
+  }
+
+  private void writeUncompressed(ByteBuffer target) {
+    target.put(0, view, 0, getMessagesOffset()).putInt(COMPRESSION_OFFSET, Compression.NONE.ordinal());
+    Compressors.decompress(
+        compression, sliceMessages(), target.slice(getMessagesOffset(), getMessageBytes()));
+    target.putInt(0, computeChecksum(target));
   }
 
   public int getSharedByteCount() {
@@ -252,6 +259,18 @@ public final class Block {
       return seal(copy.setInt(COMPRESSION_OFFSET, algorithm.ordinal()).writeBytes(scratch));
     } finally {
       scratch.release();
+    }
+  }
+
+  /** Returns an uncompressed copy. {@code allocator} must supply buffers of this block's kind. */
+  public Block decompress(ByteBufAllocator allocator) {
+    int byteCount = getUncompressedByteCount();
+    ByteBuf copy = allocator.buffer(byteCount, byteCount);
+    try {
+      writeUncompressed(copy.nioBuffer(0, byteCount).slice());
+      return new Block(copy.writerIndex(byteCount).retain(), copy.nioBuffer().slice());
+    } finally {
+      copy.release();
     }
   }
 

@@ -26,6 +26,9 @@ public final class CompressionPolicy {
    * Like {@link #compressIfSmaller}, for a result of {@link Block#sliceBytes}. It skips no block.
    */
   public static ByteBuffer compressCopy(ByteBuffer bytes, Compression compression) {
+    if (Block.peekIsCompressed(bytes)) {
+      return bytes;
+    }
     return new CompressionPolicy(compression, Block.HEAP_ALLOCATOR)
         .compressIfSmaller(Block.parseCopy(bytes.duplicate()))
         .sliceBytes();

@@ -34,6 +34,9 @@ final class Layout {
   static final int REPORT_ENTRY_BYTES = 32 << 10;
   static final int SLOT_DATA_BYTES = RING_BYTES + 2 * REPORT_ENTRY_BYTES;
 
+  // The cache of history follows the slots.
+  static final long CACHE_ADDRESS = (long) NodeRegion.MAX_SLOT_COUNT * SLOT_DATA_BYTES;
+
   private Layout() {}
 
   static int getSlotWord(int slotIndex, int field) {
@@ -45,7 +48,7 @@ final class Layout {
   }
 
   static long getChunkAddress(int chunkIndex, int chunkBytes) {
-    return getSlotAddress(NodeRegion.MAX_SLOT_COUNT) + (long) chunkIndex * chunkBytes;
+    return CACHE_ADDRESS + NodeCache.CAPACITY_BYTES + (long) chunkIndex * chunkBytes;
   }
 
   static int getChunkIndex(long address, int chunkBytes) {

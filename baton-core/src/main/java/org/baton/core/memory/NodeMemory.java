@@ -65,6 +65,11 @@ public final class NodeMemory implements AutoCloseable {
             .anyMatch(region::isThreadAlive);
   }
 
+  /** Returns a new view of the node's cache, whose first write goes to the cache's start. */
+  public NodeCache openCache() {
+    return new NodeCache(region);
+  }
+
   public long getNodeId() {
     return nodeId;
   }

@@ -16,7 +16,6 @@ import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.block.BlockReader;
-import org.baton.core.member.history.EntryBatch;
 import org.baton.core.member.restart.ReplayPort;
 import org.baton.core.member.send.CallbackWaits;
 import org.baton.core.member.transfer.SnapshotDelay;
@@ -121,7 +120,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   @Override
   public boolean isFarBehind() {
-    return backlog.hasGap();
+ return backlog.isReadingHistory();
   }
 
   @Override
@@ -315,11 +314,9 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
       return () -> consumeSlot(slot);
     }
     if (!backlog.hasGap()) {
-      snapshotDelay.reset();
-      return null;
-    }
-    EntryBatch batch = backlog.peekBatch();
-    return batch == null ? null : () -> backlog.readFetchedSlot(batch);
+ snapshotDelay.reset();
+ }
+ return null;
   }
 
   private void consumeSlot(ExecutedSlot slot) {

@@ -1,5 +1,6 @@
 package org.baton.core.member.delivery;
 
+import org.baton.core.member.history.HistoryEntry;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -10,7 +11,6 @@ import java.util.function.LongSupplier;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.member.history.CatchUpPort;
-import org.baton.core.member.history.EntryBatch;
 import org.baton.core.member.transfer.SnapshotPosition;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.ArchivePosition;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The durable slots that the application has yet to consume:
  *
  * <pre>
- * consumed | fetched batches | gap | in memory
+ * consumed | fetched | gap | in memory
  * </pre>
  *
  * The gap has every slot that is not in memory, whether the stream has omitted it, the node's log
@@ -31,12 +31,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe. Only the delivery thread takes slots.
  */
 public final class SlotBacklog implements CatchUpPort {
-  /** One batch is fetched while the application consumes another. */
-  private static final int MAX_BATCH_COUNT = 2;
+  
 
   private final Peer self;
   private final Runnable onBatchAdded;
-  private final ArrayDeque<EntryBatch> batches = new ArrayDeque<>();
+  private final ArrayDeque<HistoryEntry> fetched = new ArrayDeque<>();
   private final SlotQueue queue = new SlotQueue();
   private SlotMemory memory = _ -> null;
 
@@ -49,11 +48,11 @@ public final class SlotBacklog implements CatchUpPort {
   /** The end of the last slot that was taken from the memory, or fetched. */
   private ArchivePosition obtainedEnd = ArchivePosition.ORIGIN;
 
-  /** The last slot that was taken from the memory, or read from a batch. */
-  private long readSlot;
+  /** The next batch is fetched once the application has taken this slot, which precedes the last batch. */
+  private long lastBatchStartSlot;
 
-  /** The slot that was read from a batch, until it is taken. */
-  private @Nullable ExecutedSlot fetchedSlot;
+  /** The last slot that was taken. */
+  private long takenSlot;
 
   /** The last slot that is not in the queue. */
   private long removedSlot;
@@ -64,7 +63,7 @@ public final class SlotBacklog implements CatchUpPort {
   /** The compressed blocks that were dropped since the application last had no gap. */
   private long droppedBytes;
 
-  /** Present while a callback is reading a slot from the memory. */
+  /** Present while a callback is reading a slot. */
   private @Nullable Runnable unpinSlot;
 
   private @Nullable Runnable deferredLeave;
@@ -147,7 +146,9 @@ public final class SlotBacklog implements CatchUpPort {
   synchronized SnapshotPosition skipEmptySlots(long maxSlot) {
     SnapshotPosition current = requireNonNull(position);
     long emptyEndSlot =
-        fetchedSlot != null ? fetchedSlot.getSlotIndex() - 1 : hasGap() ? 0 : removedSlot;
+        !fetched.isEmpty()
+            ? fetched.element().position().slotIndex() - 1
+            : hasGap() ? 0 : removedSlot;
     if (Math.min(emptyEndSlot, maxSlot) > current.slotIndex()) {
       current = new SnapshotPosition(Math.min(emptyEndSlot, maxSlot), current.lastIndex());
       setPosition(current);
@@ -157,12 +158,10 @@ public final class SlotBacklog implements CatchUpPort {
 
   /** Returns the next slot, whose blocks stay valid until {@link #setPosition}, or null. */
   synchronized @Nullable ExecutedSlot takeSlot() {
-    ExecutedSlot slot = fetchedSlot;
-    fetchedSlot = null;
-    if (slot != null || hasGap()) {
-      return slot;
+    if (!fetched.isEmpty()) {
+      return takeFetchedSlot();
     }
-    slot = queue.peekSlot();
+    ExecutedSlot slot = hasGap() ? null : queue.peekSlot();
     if (slot == null) {
       return null;
     }
@@ -171,43 +170,29 @@ public final class SlotBacklog implements CatchUpPort {
       dropSlots(slot.getSlotIndex());
       return null;
     }
-    readSlot = removeSlot().getSlotIndex();
-    obtainedEnd = new ArchivePosition(readSlot, slot.getLastIndex());
+    takenSlot = removeSlot().getSlotIndex();
+    obtainedEnd = new ArchivePosition(takenSlot, slot.getLastIndex());
     return slot;
   }
 
-  synchronized @Nullable EntryBatch peekBatch() {
-    return batches.peek();
-  }
-
-  /** Makes the next slot of {@code batch} available to {@link #takeSlot}. Blocks. */
-  void readFetchedSlot(EntryBatch batch) throws IOException {
-    try {
-      ArchiveReader.Entry entry = batch.readEntry();
-      ArchivedSlot slot = ArchivedSlot.decode(entry);
-      boolean removesSelf = slot.state().filter(it -> !it.membership().contains(self)).isPresent();
-      synchronized (this) {
-        fetchedSlot = slot.toExecutedSlot(entry.position());
-        readSlot = entry.position().slotIndex();
-        if (removesSelf) {
-          // The stream has omitted this member's removal, and the slots that follow it.
-          gapEndSlot = readSlot;
-        }
-        if (!batch.hasNext() && batches.remove(batch)) {
-          batch.close();
-          onGapChanged.run();
-        }
-      }
-    } catch (IOException e) {
-      if (batch.equals(peekBatch())) {
-        throw e;
-      }
+  private ExecutedSlot takeFetchedSlot() {
+    HistoryEntry entry = fetched.remove();
+    unpinSlot = entry::release;
+    takenSlot = entry.position().slotIndex();
+    if (takenSlot == lastBatchStartSlot) {
+      onGapChanged.run();
     }
+    return entry.slot().toExecutedSlot(entry.position());
   }
 
-  /** Tells whether the application needs slots from the history. */
-  public synchronized boolean hasGap() {
-    return position != null && Math.max(position.slotIndex(), readSlot) < gapEndSlot;
+  /** Tells whether the application's next slots are from the history. */
+  synchronized boolean isReadingHistory() {
+    return !fetched.isEmpty() || hasGap();
+  }
+
+  /** Tells whether the application needs slots that are yet to be fetched. */
+  synchronized boolean hasGap() {
+    return position != null && Math.max(position.slotIndex(), obtainedEnd.slotIndex()) < gapEndSlot;
   }
 
   /**
@@ -227,7 +212,9 @@ public final class SlotBacklog implements CatchUpPort {
   /** Ends the validity of the slot in use, and forgets the others. */
   synchronized void clear() {
     dropSlots(Long.MAX_VALUE);
-    unpinSlot();
+ fetched.forEach(HistoryEntry::release);
+ fetched.clear();
+ unpinSlot();
   }
 
   @Override
@@ -238,28 +225,35 @@ public final class SlotBacklog implements CatchUpPort {
 
   @Override
   public synchronized Optional<Gap> findGap() {
-    if (position == null || !hasGap() || batches.size() == MAX_BATCH_COUNT) {
+    if (position == null || !hasGap() || takenSlot < lastBatchStartSlot) {
       return Optional.empty();
     }
     ArchivePosition start =
         obtainedEnd.slotIndex() > position.slotIndex()
             ? obtainedEnd
             : new ArchivePosition(position.slotIndex(), position.lastIndex());
-    return Optional.of(new Gap(start, gapEndSlot)).filter(_ -> start.slotIndex() < gapEndSlot);
+    return Optional.of(new Gap(start, gapEndSlot));
   }
 
   @Override
-  public void addBatch(EntryBatch batch) {
+  public void addEntries(List<HistoryEntry> entries) {
     synchronized (this) {
-      batches.add(batch);
-      obtainedEnd = batch.getEnd();
+      lastBatchStartSlot = fetched.isEmpty() ? 0 : obtainedEnd.slotIndex();
+      for (HistoryEntry entry : entries) {
+        if (!hasGap()) {
+          entry.release();
+          continue;
+        }
+        fetched.add(entry);
+        obtainedEnd = entry.position();
+        if (entry.slot().state().filter(it -> !it.membership().contains(self)).isPresent()) {
+          // The stream has omitted this member's removal, and the slots that follow it.
+          gapEndSlot = obtainedEnd.slotIndex();
+        }
+      }
+      updateProgress();
     }
     onBatchAdded.run();
-  }
-
-  @Override
-  public synchronized void discardBatches() {
-    batches.clear();
   }
 
   private boolean mayNeedHistory() {
@@ -271,11 +265,11 @@ public final class SlotBacklog implements CatchUpPort {
     while (isQueued(reachedSlot)) {
       removeSlot();
     }
-    droppedBytes = hasGap() ? droppedBytes : 0;
+    droppedBytes = isReadingHistory() ? droppedBytes : 0;
     unconsumedBytes = droppedBytes + queue.getStoredBytes();
     consumedSlot = Math.min(reachedSlot, removedSlot);
     // The node takes a released slot that is not consumed for a gap.
-    releasedSlot = unpinSlot != null && removedSlot == readSlot ? consumedSlot : removedSlot;
+    releasedSlot = unpinSlot != null && removedSlot == takenSlot ? consumedSlot : removedSlot;
     if (deferredLeave != null && !mayNeedHistory()) {
       deferredLeave.run();
     }

@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.baton.core.state.ArchivePosition;
@@ -20,12 +21,11 @@ public interface CatchUpPort {
   /** Returns what to fetch next, unless enough batches already wait for the application. */
   Optional<Gap> findGap();
 
-  /** Takes over a batch that starts at the last result of {@link #findGap}. */
-  void addBatch(EntryBatch batch);
+  /** Takes over a batch of entries that starts at the last result of {@link #findGap}. */
+  void addEntries(List<HistoryEntry> entries);
 
   /** Tells whether the group has removed this member, which only waits for its application. */
   boolean isLeaveDeferred();
 
-  /** The spools of all batches are about to be deleted. */
-  void discardBatches();
+  
 }

@@ -8,35 +8,31 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import org.baton.core.block.Block;
 import org.baton.core.state.ArchivePosition;
+import org.baton.core.storage.record.ArchivedSlot;
 import org.baton.core.storage.segment.ArchiveReader.Entry;
 import org.baton.core.storage.segment.FileCopy;
 
-/** One or more consecutive entries of an archive, which one thread at a time reads from a spool. */
-public final class EntryBatch implements Closeable {
+/** A source's reply with one or more consecutive entries. One thread at a time uses it. */
+final class EntryBatch implements Closeable {
   private final DataInputStream input;
+  private final ArchivePosition start;
   private final ArchivePosition end;
   private final int formatVersion;
-  private ArchivePosition position;
+  private long decompressedBytes;
 
-  private EntryBatch(InputStream spooled) throws IOException {
+  /** Reads only the header, which does not block. Throws unless the entries begin at {@code expected}. */
+  EntryBatch(InputStream spooled, HistoryStart expected) throws IOException {
     input = new DataInputStream(spooled);
-    position = ArchivePosition.readFrom(input);
+    start = ArchivePosition.readFrom(input);
     end = ArchivePosition.readFrom(input);
     formatVersion = input.readInt();
-  }
-
-  /**
-   * Reads only the header, which does not block. Throws unless the entries include {@code start}.
-   */
-  static EntryBatch open(InputStream spooled, HistoryStart start) throws IOException {
-    EntryBatch batch = new EntryBatch(spooled);
-    if (!start.skips(batch.position) || start.skips(batch.end)) {
-      throw new IOException(
-          "the entries from " + batch.position + " to " + batch.end + " lack " + start);
+    if (!expected.skips(start) || expected.skips(end)) {
+      throw new IOException("the entries from " + start + " to " + end + " lack " + expected);
     }
-    return batch;
   }
 
   static long countBytes(Entry entry) {
@@ -79,19 +75,50 @@ public final class EntryBatch implements Closeable {
     return bytes.writeInt(payload.remaining()).writeBytes(payload);
   }
 
-  public ArchivePosition getEnd() {
+  ArchivePosition getEnd() {
     return end;
   }
 
-  public boolean hasNext() {
-    return end.isAfter(position);
+  /**
+   * Adds the entries to {@code target}. Their blocks are decompressed, until that has taken {@code
+   * maxDecompressedBytes}. Blocks.
+   */
+  void readEntries(List<HistoryEntry> target, ByteBufAllocator allocator, long maxDecompressedBytes)
+      throws IOException {
+    for (ArchivePosition position = start; end.isAfter(position); ) {
+      Entry entry = FileCopy.readEntry(input, position, formatVersion);
+      List<Block> blocks = new ArrayList<>();
+      try {
+        ArchivedSlot slot =
+            ArchivedSlot.decode(
+                entry,
+                bytes -> {
+                  blocks.add(parseBlock(bytes, allocator, maxDecompressedBytes));
+                  return blocks.getLast();
+                });
+        slot.listBlocks().forEach(Block::retain);
+        target.add(new HistoryEntry(position, entry.position(), slot));
+      } finally {
+        blocks.forEach(Block::release);
+      }
+      position = entry.position();
+    }
   }
 
-  /** Blocks. */
-  public Entry readEntry() throws IOException {
-    Entry entry = FileCopy.readEntry(input, position, formatVersion);
-    position = entry.position();
-    return entry;
+  private Block parseBlock(ByteBuffer bytes, ByteBufAllocator allocator, long maxDecompressedBytes) {
+    ByteBuf copy = allocator.buffer(bytes.remaining(), bytes.remaining()).writeBytes(bytes);
+    try {
+      Block block = Block.parse(copy);
+      if (!block.isCompressed() || decompressedBytes >= maxDecompressedBytes) {
+        return block;
+      }
+      // The parser's reference ends here, and this method's own lasts until its end.
+      block.release();
+      decompressedBytes += block.getUncompressedByteCount();
+      return block.decompress(allocator);
+    } finally {
+      copy.release();
+    }
   }
 
   @Override

@@ -1,5 +1,9 @@
 package org.baton.core.member.history;
 
+import java.util.ArrayList;
+import java.io.InputStream;
+import io.netty.buffer.ByteBufAllocator;
+import org.baton.core.memory.NodeCache;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -25,11 +29,16 @@ final class GapFetcher {
   private static final Logger LOG = PlainTextLogger.getLogger(GapFetcher.class);
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
 
+  /** The member that fetches for the whole node, and the cache that it fills. */
+  record Proxy(Peer member, NodeCache cache) {}
+
   private final Peer self;
+  private final ByteBufAllocator allocator;
+  private final EntryWorker worker;
   private final CatchUpPort backlog;
   private final HistoryReader reader;
   private final HistoryClient proxyClient;
-  private final Supplier<Optional<Peer>> proxyFinder;
+  private final Supplier<Optional<Proxy>> proxyFinder;
   private final Consumer<Termination> terminator;
   private final Clock clock;
   private final Timer timer;
@@ -48,23 +57,21 @@ final class GapFetcher {
       LocalMember local,
       CatchUpPort backlog,
       HistoryReader reader,
-      HistoryClient proxyClient,
-      Supplier<Optional<Peer>> proxyFinder,
+      EntryWorker worker,
+ HistoryClient proxyClient,
+ Supplier<Optional<Proxy>> proxyFinder,
       Consumer<Termination> terminator) {
     this.self = local.self();
-    this.backlog = backlog;
+    this.allocator = local.platform().getNetwork().getAllocator();
+ this.worker = worker;
+ this.backlog = backlog;
     this.reader = reader;
     this.proxyClient = proxyClient;
     this.proxyFinder = proxyFinder;
     this.terminator = terminator;
     clock = context.require(Clock.SERVICE);
     timer =
-        new Timer(
-            context,
-            () -> {
-              isFetching = false;
-              fetchNextBatch();
-            });
+        new Timer(context, this::resumeFetching);
     fetchedMessages = local.counters().register("history_messages_fetched");
   }
 
@@ -80,18 +87,41 @@ final class GapFetcher {
     }
     isFetching = true;
     firstAttemptNanos = isFailing ? firstAttemptNanos : clock.getNanos();
-    Optional<Peer> proxy = proxyFinder.get();
-    if (proxy.isEmpty()) {
-      fetchFromSources(gap);
-      return;
-    }
-    proxyClient.setSources(List.of(proxy.get()));
+    proxyFinder.get().ifPresentOrElse(proxy -> fetchFromProxy(gap, proxy), () -> fetchFromSources(gap));
+  }
+
+  private void fetchFromProxy(CatchUpPort.Gap gap, Proxy proxy) {
+    long startNanos = clock.getNanos();
+    proxyClient.setSources(List.of(proxy.member()));
     proxyClient.sendRequest(
         new HistoryRequest.ProxiedEntries(generation, gap.position(), gap.lastSlot()),
-        (reply, _) -> addBatch(gap, EntryBatch.open(reply, HistoryStart.after(gap.position()))),
+        (reply, _) -> copySharedEntries(gap, reply, proxy.cache()),
         _ -> {
-          reader.resetBatchSize();
+          if (clock.getNanos() - startNanos > TIMING.getGracePeriodNanos()) {
+            // The proxy uses the link for a member that is further behind.
+            reader.resetBatchSize();
+          }
           fetchFromSources(gap);
+        });
+  }
+
+  private void copySharedEntries(CatchUpPort.Gap gap, InputStream reply, NodeCache cache) {
+    List<HistoryEntry> entries = new ArrayList<>();
+    worker.run(
+        entries,
+        () -> {
+          try (reply) {
+            for (SharedEntry entry : HistoryProxy.REPLY_CODEC.decode(reply.readAllBytes()).entries()) {
+              entries.add(entry.readFrom(cache, allocator));
+            }
+          }
+        },
+        _ -> {
+          if (entries.isEmpty()) {
+            fetchFromSources(gap);
+          } else {
+            addBatch(gap, entries);
+          }
         });
   }
 
@@ -100,18 +130,22 @@ final class GapFetcher {
         generation,
         HistoryStart.after(gap.position()),
         gap.lastSlot(),
-        batch -> addBatch(gap, batch),
+        entries -> addBatch(gap, entries),
         failure -> onFailure(gap, failure));
   }
 
-  private void addBatch(CatchUpPort.Gap gap, EntryBatch batch) {
+  private void addBatch(CatchUpPort.Gap gap, List<HistoryEntry> entries) {
     isFailing = false;
     hasWarned = false;
     backoff.reset();
-    fetchedMessages.add(batch.getEnd().lastIndex() - gap.position().lastIndex());
-    backlog.addBatch(batch);
-    // The client has yet to end this request, and new sources would make it start again.
-    timer.schedule(0);
+    fetchedMessages.add(entries.getLast().position().lastIndex() - gap.position().lastIndex());
+    backlog.addEntries(entries);
+    resumeFetching();
+  }
+
+  private void resumeFetching() {
+    isFetching = false;
+    fetchNextBatch();
   }
 
   private void onFailure(CatchUpPort.Gap gap, HistoryFailure failure) {

@@ -69,7 +69,9 @@ final class HistoryClient {
   }
 
   void selectNextSource() {
-    sources.add(sources.remove());
+    if (!sources.isEmpty()) {
+      sources.add(sources.remove());
+    }
   }
 
   private void startAttempt(Call call, int failureCount, int lackCount) {

@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import org.baton.core.memory.NodeCache;
 import java.io.DataOutputStream;
 import java.util.List;
 import java.util.Optional;
@@ -42,10 +43,13 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final HistoryClient backfillClient;
   private final HistoryClient proxyClient;
   private final HistoryClient upstreamClient;
+  private final EntryWorker worker;
   private final GapFetcher fetcher;
+  
   private final Optional<DiskParts> diskParts;
   private List<Peer> sources = List.of();
   private @Nullable Roster roster;
+  private @Nullable NodeCache nodeCache;
 
   public HistoryModule(
       ModuleContext context,
@@ -72,12 +76,12 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
     proxyClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
     upstreamClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
+    worker = new EntryWorker(local.platform(), protocolExecutor);
     var proxy =
-        new HistoryProxy(
-            context, local.platform(), protocolExecutor, new HistoryReader(upstreamClient));
+        new HistoryProxy(context, new HistoryReader(local, upstreamClient, worker), worker, this::getNodeCache);
     transfer.setProxy(
         request ->
-            request instanceof HistoryRequest.ProxiedEntries range
+            request instanceof HistoryRequest.ProxiedEntries range && roster != null
                 ? Optional.of(proxy.requestEntries(range))
                 : Optional.empty());
     fetcher =
@@ -85,7 +89,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             context,
             local,
             backlog,
-            new HistoryReader(catchUpClient),
+            new HistoryReader(local, catchUpClient, worker), worker,
             proxyClient,
             this::findProxy,
             terminator);
@@ -109,7 +113,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
 
   /** Frees the history in memory, and the spooled files. Called when the member terminates. */
   public void close() {
-    backlog.discardBatches();
+    worker.close();
     transfer.close();
     memoryHistory.close();
   }
@@ -159,13 +163,19 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             it -> it.member().equals(local.self()) && it.state() == ArchiveMember.State.SYNCED);
   }
 
-  /** The first of a node's laggards fetches for all, unless their host has an archive. */
-  private Optional<Peer> findProxy() {
+  /** The last of a node's laggards fetches for all. The first is more often its delegate. */
+  private Optional<GapFetcher.Proxy> findProxy() {
     List<Long> laggardIds = node.getStatus().laggardIds();
-    return roster == null
-            || laggardIds.size() < 2
-            || sources.stream().limit(1).anyMatch(it -> it.host().equals(local.self().host()))
+    return roster == null || laggardIds.size() < 2
         ? Optional.empty()
-        : Optional.ofNullable(roster.findMember(laggardIds.getFirst()));
+        : Optional.ofNullable(roster.findMember(laggardIds.getLast()))
+            .map(member -> new GapFetcher.Proxy(member, getNodeCache()));
+  }
+
+  private NodeCache getNodeCache() {
+    if (nodeCache == null) {
+      nodeCache = node.openCache();
+    }
+    return nodeCache;
   }
 }

@@ -1,5 +1,8 @@
 package org.baton.core.member.history;
 
+import java.util.function.Supplier;
+import org.baton.spi.codec.Codec;
+import org.baton.core.memory.NodeCache;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -20,12 +23,16 @@ import org.baton.spi.service.Timer;
 
 /**
  * Fetches slots for all lagging members of this member's node, so that they cross the host's link
- * once. It serves the lowest position first. The members therefore converge, and then read the same
+ * and are decompressed once. Its replies refer to the {@link NodeCache}. It serves the lowest position first. The members therefore converge, and then read the same
  * cached batches.
  */
 final class HistoryProxy {
-  private static final long MAX_CACHED_BYTES = 2 * HistoryReader.MAX_BATCH_BYTES;
-  private static final int HEAP_DIVISOR = 16;
+  /** The consecutive entries that a reply lists. */
+  record Reply(List<SharedEntry> entries) {}
+
+  static final Codec<Reply> REPLY_CODEC = Codec.of(Reply.class);
+
+  private static final long MAX_WRITE_BYTES = (long) HistoryReader.MAX_EXPANSION * HistoryReader.MAX_BATCH_BYTES;
 
   /**
    * A member that waits longer gets no entries, so that it fetches a few itself and is not evicted.
@@ -42,11 +49,11 @@ final class HistoryProxy {
     }
   }
 
-  private record CachedBatch(Generation generation, List<Entry> entries, long byteCount) {}
+  private record CachedBatch(Generation generation, List<SharedEntry> entries) {}
 
   private final Clock clock;
-  private final Executor protocolExecutor;
-  private final Platform platform;
+  private final EntryWorker worker;
+  private final Supplier<NodeCache> nodeCacheSupplier;
   private final HistoryReader reader;
   private final Timer timer;
   private final List<Request> requests = new ArrayList<>();
@@ -54,16 +61,19 @@ final class HistoryProxy {
   private boolean isFetching;
   private long lastRequestNanos;
 
+  /** After the node's cache has refused a batch, each member fetches its own until this time. */
+  private long suspendedUntilNanos = Long.MIN_VALUE;
+
   // Until this time, the link is kept for the next request of the member that reads up to this
   // slot.
   private long reservedEndSlot;
   private long reservedUntilNanos = Long.MIN_VALUE;
 
   HistoryProxy(
-      ModuleContext context, Platform platform, Executor protocolExecutor, HistoryReader reader) {
+      ModuleContext context, HistoryReader reader, EntryWorker worker, Supplier<NodeCache> nodeCacheSupplier) {
     this.clock = context.require(Clock.SERVICE);
-    this.protocolExecutor = protocolExecutor;
-    this.platform = platform;
+    this.worker = worker;
+ this.nodeCacheSupplier = nodeCacheSupplier;
     this.reader = reader;
     this.timer = new Timer(context, this::expireRequests);
   }
@@ -71,7 +81,9 @@ final class HistoryProxy {
   CompletionStage<Snapshot> requestEntries(HistoryRequest.ProxiedEntries range) {
     lastRequestNanos = clock.getNanos();
     var request = new Request(range, lastRequestNanos, new CompletableFuture<>());
-    if (!tryAnswer(request)) {
+    if (lastRequestNanos < suspendedUntilNanos) {
+      request.reply().complete(NO_ENTRIES);
+    } else if (!tryAnswer(request)) {
       requests.add(request);
       fetchNextBatch();
     }
@@ -85,15 +97,18 @@ final class HistoryProxy {
           || batch.entries().getFirst().previous().slotIndex() > request.getAfterSlot()) {
         continue;
       }
-      List<Entry> entries =
-          batch.entries().stream()
+      List<SharedEntry> entries = batch.entries().stream()
               .dropWhile(entry -> entry.position().slotIndex() <= request.getAfterSlot())
               .takeWhile(entry -> entry.position().slotIndex() <= request.range().lastSlot())
               .toList();
       if (!entries.isEmpty()) {
         request
             .reply()
-            .complete(output -> EntryBatch.writeReply(entries, new DataOutputStream(output)));
+            .complete(
+                output -> {
+                  output.write(1);
+                  output.write(REPLY_CODEC.encode(new Reply(entries)));
+                });
         return true;
       }
     }
@@ -114,41 +129,31 @@ final class HistoryProxy {
         first.range().generation(),
         HistoryStart.after(first.range().position()),
         first.range().lastSlot(),
-        batch ->
-            platform
-                .getBackgroundExecutor()
-                .execute(
-                    () -> {
-                      List<Entry> entries = readEntries(batch);
-                      protocolExecutor.execute(() -> finishFetch(first, entries, startNanos));
-                    }),
+        entries -> shareEntries(first, entries, startNanos),
         _ -> finishFetch(first, List.of(), startNanos));
   }
 
-  /** Blocks. The result is empty if the spool fails. */
-  private static List<Entry> readEntries(EntryBatch batch) {
-    List<Entry> entries = new ArrayList<>();
-    try (batch) {
-      while (batch.hasNext()) {
-        entries.add(batch.readEntry());
-      }
-      return entries;
-    } catch (IOException _) {
-      return List.of();
-    }
+  private void shareEntries(Request first, List<HistoryEntry> entries, long startNanos) {
+    NodeCache nodeCache = nodeCacheSupplier.get();
+ List<SharedEntry> shared = new ArrayList<>();
+    worker.run(
+        entries,
+        () -> shared.addAll(SharedEntry.writeAll(entries, nodeCache)),
+        _ -> {
+          entries.forEach(HistoryEntry::release);
+          if (shared.isEmpty()) {
+            suspendedUntilNanos = clock.getNanos() + MAX_WAIT_NANOS;
+          }
+          finishFetch(first, shared, startNanos);
+        });
   }
 
-  private void finishFetch(Request first, List<Entry> entries, long startNanos) {
+  private void finishFetch(Request first, List<SharedEntry> entries, long startNanos) {
     isFetching = false;
     if (!entries.isEmpty()) {
-      long byteCount = entries.stream().mapToLong(EntryBatch::countBytes).sum();
-      cache.add(new CachedBatch(first.range().generation(), entries, byteCount));
+      cache.add(new CachedBatch(first.range().generation(), entries));
       requests.removeIf(this::tryAnswer);
-      long maxBytes = Math.min(MAX_CACHED_BYTES, platform.getMaxHeapBytes() / HEAP_DIVISOR);
-      while (cache.size() > 1
-          && cache.stream().mapToLong(CachedBatch::byteCount).sum() > maxBytes) {
-        cache.remove();
-      }
+      cache.removeIf(it -> !nodeCacheSupplier.get().outlastsWrite(it.entries().getFirst().header(), MAX_WRITE_BYTES));
       reservedEndSlot = entries.getLast().position().slotIndex();
       long nowNanos = clock.getNanos();
       reservedUntilNanos = nowNanos + Math.clamp(nowNanos - startNanos, TICK_NANOS, MAX_WAIT_NANOS);

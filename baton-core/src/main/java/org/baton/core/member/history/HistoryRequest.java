@@ -16,7 +16,7 @@ sealed interface HistoryRequest {
   /** The segment that has the entry at {@code end}, up to that entry. */
   record Segment(Generation generation, ArchivePosition end) implements HistoryRequest {}
 
-  /** Asks a {@link HistoryProxy}, which chooses the size of the {@link EntryBatch}. */
+  /** Asks for a {@link HistoryProxy.Reply}, whose size the proxy chooses. */
   record ProxiedEntries(Generation generation, ArchivePosition position, long lastSlot)
       implements HistoryRequest {}
 }

@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import java.util.LinkedHashSet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -26,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * A member's part of the history of a memory-only group: the latest slots with their compressed
  * blocks, within {@code retentionBytes}. Thread-safe.
  *
- * <p>The delegate and the standby of every node are <b>keepers</b>. Three of them keep minutes. The
- * others keep only what covers a tolerated pause of those three.
+ * <p>The delegate and the standby of every node are <b>keepers</b>, and further members if that
+ * makes fewer than three. Three keepers keep minutes. The others keep only what covers a tolerated pause of those three.
  */
 public final class MemoryHistory implements HistoryStore {
   static final int LONG_KEEPER_COUNT = 3;
@@ -72,20 +73,26 @@ public final class MemoryHistory implements HistoryStore {
    * possible, and are standbys, whose copying delays no turn of their node.
    */
   static List<Long> listKeeperIds(Membership membership) {
-    List<Long> preferredIds = new ArrayList<>();
-    List<Long> otherIds = new ArrayList<>();
+    Set<Long> ids = new LinkedHashSet<>();
     Set<String> hosts = new HashSet<>();
     for (Node node : membership.nodes()) {
-      long delegateId = node.delegate().id();
-      List<Long> successorIds = node.listSuccessorIds(delegateId);
-      (hosts.add(node.delegate().host()) ? preferredIds : otherIds)
-          .add(successorIds.isEmpty() ? delegateId : successorIds.getFirst());
-      if (!successorIds.isEmpty()) {
-        otherIds.add(delegateId);
+      if (hosts.add(node.delegate().host())) {
+        ids.add(listCandidateIds(node).getFirst());
       }
     }
-    preferredIds.addAll(otherIds);
-    return preferredIds;
+    membership.nodes().forEach(node -> ids.add(listCandidateIds(node).getFirst()));
+    for (Node node : membership.nodes().stream().limit(LONG_KEEPER_COUNT).toList()) {
+      listCandidateIds(node).stream().takeWhile(_ -> ids.size() < LONG_KEEPER_COUNT).forEach(ids::add);
+    }
+    membership.nodes().forEach(node -> ids.add(node.delegate().id()));
+    return List.copyOf(ids);
+  }
+
+  /** Lists the standby first, and the delegate last. */
+  private static List<Long> listCandidateIds(Node node) {
+    List<Long> ids = new ArrayList<>(node.listSuccessorIds(node.delegate().id()));
+    ids.add(node.delegate().id());
+    return ids;
   }
 
   /** Takes each slot, and copies it if this member is a keeper. */

@@ -1,5 +1,6 @@
 package org.baton.core.member.service;
 
+import org.baton.core.memory.NodeCache;
 import java.util.Map;
 import org.baton.api.Termination;
 import org.baton.core.service.NodeChoice;
@@ -43,6 +44,9 @@ public interface OwnNode {
 
   /** Returns the revision of the last {@link Command.MarkRecord}, or 0. */
   long getRevisionToMark();
+
+  /** Called after the first epoch. */
+  NodeCache openCache();
 
   /** Called after the first epoch. */
   DurabilityGate getDurabilityGate();

@@ -97,7 +97,7 @@ final class Content {
   }
 
   private void accessChunk(int chunkIndex, ChunkOperation operation, Consumer<byte[]> onSuccess) {
-    boolean inMemory = Spool.isInMemory(chunkIndex);
+    boolean inMemory = spool.isInMemory(chunkIndex);
     Executor operationExecutor = inMemory ? Runnable::run : backgroundExecutor;
     Executor resultExecutor = inMemory ? Runnable::run : protocolExecutor;
     operationExecutor.execute(

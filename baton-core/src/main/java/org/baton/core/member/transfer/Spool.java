@@ -21,7 +21,10 @@ final class Spool {
   static final int CHUNK_BYTES = 256 << 10;
   static final int MEMORY_CHUNK_COUNT = 4;
 
-  /** These chunks cover a batch of history. */
+  /** These chunks cover an ordinary batch of history, which a file would slow down. */
+  private static final int FILE_MEMORY_CHUNK_COUNT = 20;
+
+  /** These chunks cover a batch of history with a large slot. */
   private static final int FALLBACK_CHUNK_COUNT = 64;
 
   private final Platform platform;
@@ -34,13 +37,13 @@ final class Spool {
     this.platform = platform;
   }
 
-  /** Keeps the first 16 MiB in memory if the file cannot be written. */
+  /** Keeps the first 5 MiB in memory, and 16 MiB if the file cannot be written. Precedes any write. */
   void enableMemoryFallback() {
     hasMemoryFallback = true;
   }
 
-  static boolean isInMemory(int chunkIndex) {
-    return chunkIndex < MEMORY_CHUNK_COUNT;
+  boolean isInMemory(int chunkIndex) {
+    return chunkIndex < (hasMemoryFallback ? FILE_MEMORY_CHUNK_COUNT : MEMORY_CHUNK_COUNT);
   }
 
   static boolean isLast(byte[] chunk) {

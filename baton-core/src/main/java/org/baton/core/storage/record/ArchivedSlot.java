@@ -55,8 +55,14 @@ public record ArchivedSlot(
 
   /** Throws unless {@code entry} has exactly the messages since the preceding one. */
   public static ArchivedSlot decode(ArchiveReader.Entry entry) throws IOException {
+    return decode(entry, Block::parseCopy);
+  }
+
+  /** {@code blockParser} verifies a block, and may consume its argument. */
+  public static ArchivedSlot decode(ArchiveReader.Entry entry, Function<ByteBuffer, Block> blockParser)
+      throws IOException {
     ArchivedSlot slot =
-        decodePayload(entry, Function.identity(), bytes -> decode(bytes, entry.blocks()));
+        decodePayload(entry, Function.identity(), bytes -> decodeWithBlocks(bytes, parseBlocks(entry.blocks(), blockParser)));
     if (entry.previous().lastIndex() + slot.countMessages() != entry.position().lastIndex()) {
       throw new IOException(
           "the entry of %s has %d messages, so it does not follow %s"
@@ -86,8 +92,16 @@ public record ArchivedSlot(
 
   /** Reverses {@link #encode}. Does not consume {@code blockBytes}. */
   public static ArchivedSlot decode(byte[] bytes, List<ByteBuffer> blockBytes) {
+    return decodeWithBlocks(bytes, parseBlocks(blockBytes, Block::parseCopy));
+  }
+
+  private static List<Block> parseBlocks(List<ByteBuffer> blockBytes, Function<ByteBuffer, Block> parser) {
+    return blockBytes.stream().map(ByteBuffer::duplicate).map(parser).toList();
+  }
+
+  /** Reverses {@link #encode}, for the result of {@link #listBlocks}. */
+  public static ArchivedSlot decodeWithBlocks(byte[] bytes, List<Block> blocks) {
     Header header = CODEC.decode(bytes);
-    List<Block> blocks = blockBytes.stream().map(it -> Block.parseCopy(it.duplicate())).toList();
     List<DeliveredRun> runs = new ArrayList<>();
     try {
       for (RunReference run : header.runs()) {
