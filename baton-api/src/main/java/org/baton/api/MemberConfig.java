@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  *     sends
  * @param learnedSeeds those of {@code seeds} that {@link #createRejoinConfig} has added. No restart
  *     waits for them, because they may have left for good
+ * @param allowsVolatileDataDirectory see {@link Builder#allowVolatileDataDirectory}
  */
 public record MemberConfig(
     String group,
@@ -60,7 +61,8 @@ public record MemberConfig(
     Compression compression,
     Optional<Path> sharedMemoryDirectory,
     Duration batchInterval,
-    List<String> learnedSeeds) {
+    List<String> learnedSeeds,
+    boolean allowsVolatileDataDirectory) {
   /** One archive member per host, but at least 3 and at most 7. */
   public static final int AUTOMATIC_ARCHIVE_MEMBERS = 0;
 
@@ -145,7 +147,8 @@ public record MemberConfig(
         batchInterval,
         nextSeeds.stream()
             .filter(seed -> !seeds.contains(seed) || learnedSeeds.contains(seed))
-            .toList());
+            .toList(),
+        allowsVolatileDataDirectory);
   }
 
   private static void requireAddress(String setting, String address) {
@@ -179,6 +182,8 @@ public record MemberConfig(
     private long retentionBytes = 2L << 30;
     private @Nullable Path dataDirectory;
     private boolean memoryOnly;
+    private boolean allowsVolatileDataDirectory =
+        Boolean.parseBoolean(System.getenv("BATON_ALLOW_VOLATILE_DATA_DIRECTORY"));
     private int archiveMembers = AUTOMATIC_ARCHIVE_MEMBERS;
     private long snapshotIntervalBytes = 256 << 20;
     private long historyBytes = AUTOMATIC_HISTORY_BYTES;
@@ -254,6 +259,16 @@ public record MemberConfig(
     /** One running member uses a directory at a time. It is created if it does not exist. */
     public Builder dataDirectory(Path value) {
       dataDirectory = value;
+      return this;
+    }
+
+    /**
+     * Accepts a data directory on tmpfs or ramfs, where a reboot loses accepted messages. Use it
+     * for tests. Default: whether the environment has {@code
+     * BATON_ALLOW_VOLATILE_DATA_DIRECTORY=true}. See journal/bugs/archive/W23-unverified-files.md.
+     */
+    public Builder allowVolatileDataDirectory() {
+      allowsVolatileDataDirectory = true;
       return this;
     }
 
@@ -350,7 +365,8 @@ public record MemberConfig(
           compression,
           sharedMemoryDirectory,
           batchInterval,
-          List.of());
+          List.of(),
+          allowsVolatileDataDirectory);
     }
   }
 }
