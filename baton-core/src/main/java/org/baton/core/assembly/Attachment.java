@@ -1,6 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.memory.NodeCache;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -21,6 +20,7 @@ import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.LogReader;
+import org.baton.core.memory.NodeCache;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.node.stream.UnloadedBlocks;
 import org.baton.core.platform.Platform;

@@ -1,12 +1,12 @@
 package org.baton.core.assembly;
 
-import org.baton.core.memory.NodeCache;
 import org.baton.core.member.attachment.MemberPort;
 import org.baton.core.member.delivery.DurableOutput;
 import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.service.DurabilityGate;
 import org.baton.core.member.service.OwnNode;
+import org.baton.core.memory.NodeCache;
 import org.baton.core.service.NodeChoice;
 import org.baton.core.service.NodeRequest;
 import org.baton.core.service.StreamRecord;

@@ -235,7 +235,9 @@ public final class Block {
   }
 
   private void writeUncompressed(ByteBuffer target) {
-    target.put(0, view, 0, getMessagesOffset()).putInt(COMPRESSION_OFFSET, Compression.NONE.ordinal());
+    target
+        .put(0, view, 0, getMessagesOffset())
+        .putInt(COMPRESSION_OFFSET, Compression.NONE.ordinal());
     Compressors.decompress(
         compression, sliceMessages(), target.slice(getMessagesOffset(), getMessageBytes()));
     target.putInt(0, computeChecksum(target));

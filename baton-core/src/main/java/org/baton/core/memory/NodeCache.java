@@ -59,10 +59,14 @@ public final class NodeCache {
 
   /** Tells whether {@code range} would outlast this view's next {@code byteCount} bytes. */
   public boolean outlastsWrite(Range range, long byteCount) {
-    return nextPage + Math.ceilDiv(byteCount, BODY_BYTES) - range.offset() / BODY_BYTES <= PAGE_COUNT;
+    return nextPage + Math.ceilDiv(byteCount, BODY_BYTES) - range.offset() / BODY_BYTES
+        <= PAGE_COUNT;
   }
 
-  /** Fills the empty {@code target}, and returns false if {@code range} was overwritten. Thread-safe. */
+  /**
+   * Fills the empty {@code target}, and returns false if {@code range} was overwritten.
+   * Thread-safe.
+   */
   public boolean tryRead(Range range, ByteBuf target) {
     long end = range.offset() + range.byteCount();
     for (long page = range.offset() / BODY_BYTES; page * BODY_BYTES < end; page++) {

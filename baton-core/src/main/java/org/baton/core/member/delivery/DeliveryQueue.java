@@ -120,7 +120,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   @Override
   public boolean isFarBehind() {
- return backlog.isReadingHistory();
+    return backlog.isReadingHistory();
   }
 
   @Override
@@ -314,9 +314,9 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
       return () -> consumeSlot(slot);
     }
     if (!backlog.hasGap()) {
- snapshotDelay.reset();
- }
- return null;
+      snapshotDelay.reset();
+    }
+    return null;
   }
 
   private void consumeSlot(ExecutedSlot slot) {

@@ -1,9 +1,7 @@
 package org.baton.core.member.delivery;
 
-import org.baton.core.member.history.HistoryEntry;
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -11,11 +9,10 @@ import java.util.function.LongSupplier;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.member.history.CatchUpPort;
+import org.baton.core.member.history.HistoryEntry;
 import org.baton.core.member.transfer.SnapshotPosition;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.ArchivePosition;
-import org.baton.core.storage.record.ArchivedSlot;
-import org.baton.core.storage.segment.ArchiveReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe. Only the delivery thread takes slots.
  */
 public final class SlotBacklog implements CatchUpPort {
-  
 
   private final Peer self;
   private final Runnable onBatchAdded;
@@ -48,7 +44,10 @@ public final class SlotBacklog implements CatchUpPort {
   /** The end of the last slot that was taken from the memory, or fetched. */
   private ArchivePosition obtainedEnd = ArchivePosition.ORIGIN;
 
-  /** The next batch is fetched once the application has taken this slot, which precedes the last batch. */
+  /**
+   * The next batch is fetched once the application has taken this slot, which precedes the last
+   * batch.
+   */
   private long lastBatchStartSlot;
 
   /** The last slot that was taken. */
@@ -212,9 +211,9 @@ public final class SlotBacklog implements CatchUpPort {
   /** Ends the validity of the slot in use, and forgets the others. */
   synchronized void clear() {
     dropSlots(Long.MAX_VALUE);
- fetched.forEach(HistoryEntry::release);
- fetched.clear();
- unpinSlot();
+    fetched.forEach(HistoryEntry::release);
+    fetched.clear();
+    unpinSlot();
   }
 
   @Override

@@ -26,6 +26,4 @@ public interface CatchUpPort {
 
   /** Tells whether the group has removed this member, which only waits for its application. */
   boolean isLeaveDeferred();
-
-  
 }

@@ -24,7 +24,10 @@ final class EntryBatch implements Closeable {
   private final int formatVersion;
   private long decompressedBytes;
 
-  /** Reads only the header, which does not block. Throws unless the entries begin at {@code expected}. */
+  /**
+   * Reads only the header, which does not block. Throws unless the entries begin at {@code
+   * expected}.
+   */
   EntryBatch(InputStream spooled, HistoryStart expected) throws IOException {
     input = new DataInputStream(spooled);
     start = ArchivePosition.readFrom(input);
@@ -105,7 +108,8 @@ final class EntryBatch implements Closeable {
     }
   }
 
-  private Block parseBlock(ByteBuffer bytes, ByteBufAllocator allocator, long maxDecompressedBytes) {
+  private Block parseBlock(
+      ByteBuffer bytes, ByteBufAllocator allocator, long maxDecompressedBytes) {
     ByteBuf copy = allocator.buffer(bytes.remaining(), bytes.remaining()).writeBytes(bytes);
     try {
       Block block = Block.parse(copy);

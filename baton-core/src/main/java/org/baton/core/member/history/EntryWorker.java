@@ -28,7 +28,8 @@ final class EntryWorker {
   private final Executor protocolExecutor;
 
   /** The lists that wait for either executor. */
-  private final Set<List<HistoryEntry>> waitingLists = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<List<HistoryEntry>> waitingLists =
+      Collections.newSetFromMap(new IdentityHashMap<>());
 
   private boolean closed;
 
@@ -37,7 +38,10 @@ final class EntryWorker {
     this.protocolExecutor = protocolExecutor;
   }
 
-  /** {@code onFinished} takes over {@code entries} on the protocol thread, even if {@code task} fails. */
+  /**
+   * {@code onFinished} takes over {@code entries} on the protocol thread, even if {@code task}
+   * fails.
+   */
   void run(List<HistoryEntry> entries, Task task, Consumer<List<HistoryEntry>> onFinished) {
     handOver(
         entries,

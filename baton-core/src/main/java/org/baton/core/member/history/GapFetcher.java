@@ -1,15 +1,15 @@
 package org.baton.core.member.history;
 
-import java.util.ArrayList;
-import java.io.InputStream;
 import io.netty.buffer.ByteBufAllocator;
-import org.baton.core.memory.NodeCache;
+import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
+import org.baton.core.memory.NodeCache;
 import org.baton.core.state.Generation;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
@@ -58,20 +58,19 @@ final class GapFetcher {
       CatchUpPort backlog,
       HistoryReader reader,
       EntryWorker worker,
- HistoryClient proxyClient,
- Supplier<Optional<Proxy>> proxyFinder,
+      HistoryClient proxyClient,
+      Supplier<Optional<Proxy>> proxyFinder,
       Consumer<Termination> terminator) {
     this.self = local.self();
     this.allocator = local.platform().getNetwork().getAllocator();
- this.worker = worker;
- this.backlog = backlog;
+    this.worker = worker;
+    this.backlog = backlog;
     this.reader = reader;
     this.proxyClient = proxyClient;
     this.proxyFinder = proxyFinder;
     this.terminator = terminator;
     clock = context.require(Clock.SERVICE);
-    timer =
-        new Timer(context, this::resumeFetching);
+    timer = new Timer(context, this::resumeFetching);
     fetchedMessages = local.counters().register("history_messages_fetched");
   }
 
@@ -87,7 +86,9 @@ final class GapFetcher {
     }
     isFetching = true;
     firstAttemptNanos = isFailing ? firstAttemptNanos : clock.getNanos();
-    proxyFinder.get().ifPresentOrElse(proxy -> fetchFromProxy(gap, proxy), () -> fetchFromSources(gap));
+    proxyFinder
+        .get()
+        .ifPresentOrElse(proxy -> fetchFromProxy(gap, proxy), () -> fetchFromSources(gap));
   }
 
   private void fetchFromProxy(CatchUpPort.Gap gap, Proxy proxy) {
@@ -111,7 +112,8 @@ final class GapFetcher {
         entries,
         () -> {
           try (reply) {
-            for (SharedEntry entry : HistoryProxy.REPLY_CODEC.decode(reply.readAllBytes()).entries()) {
+            for (SharedEntry entry :
+                HistoryProxy.REPLY_CODEC.decode(reply.readAllBytes()).entries()) {
               entries.add(entry.readFrom(cache, allocator));
             }
           }

@@ -1,6 +1,5 @@
 package org.baton.core.member.history;
 
-import org.baton.core.memory.NodeCache;
 import java.io.DataOutputStream;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import org.baton.api.Termination;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.FileTransfer.Priority;
+import org.baton.core.memory.NodeCache;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.storage.record.HistoryRetention;
@@ -45,7 +45,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final HistoryClient upstreamClient;
   private final EntryWorker worker;
   private final GapFetcher fetcher;
-  
+
   private final Optional<DiskParts> diskParts;
   private List<Peer> sources = List.of();
   private @Nullable Roster roster;
@@ -78,7 +78,8 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     upstreamClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
     worker = new EntryWorker(local.platform(), protocolExecutor);
     var proxy =
-        new HistoryProxy(context, new HistoryReader(local, upstreamClient, worker), worker, this::getNodeCache);
+        new HistoryProxy(
+            context, new HistoryReader(local, upstreamClient, worker), worker, this::getNodeCache);
     transfer.setProxy(
         request ->
             request instanceof HistoryRequest.ProxiedEntries range && roster != null
@@ -89,7 +90,8 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             context,
             local,
             backlog,
-            new HistoryReader(local, catchUpClient, worker), worker,
+            new HistoryReader(local, catchUpClient, worker),
+            worker,
             proxyClient,
             this::findProxy,
             terminator);

@@ -1,30 +1,25 @@
 package org.baton.core.member.history;
 
-import java.util.function.Supplier;
-import org.baton.spi.codec.Codec;
-import org.baton.core.memory.NodeCache;
-import java.io.DataOutputStream;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.baton.api.Snapshot;
-import org.baton.core.platform.Platform;
+import org.baton.core.memory.NodeCache;
 import org.baton.core.state.Generation;
-import org.baton.core.storage.segment.ArchiveReader.Entry;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
+import org.baton.spi.codec.Codec;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
 
 /**
  * Fetches slots for all lagging members of this member's node, so that they cross the host's link
- * and are decompressed once. Its replies refer to the {@link NodeCache}. It serves the lowest position first. The members therefore converge, and then read the same
- * cached batches.
+ * and are decompressed once. Its replies refer to the {@link NodeCache}. It serves the lowest
+ * position first. The members therefore converge, and then read the same cached batches.
  */
 final class HistoryProxy {
   /** The consecutive entries that a reply lists. */
@@ -32,7 +27,8 @@ final class HistoryProxy {
 
   static final Codec<Reply> REPLY_CODEC = Codec.of(Reply.class);
 
-  private static final long MAX_WRITE_BYTES = (long) HistoryReader.MAX_EXPANSION * HistoryReader.MAX_BATCH_BYTES;
+  private static final long MAX_WRITE_BYTES =
+      (long) HistoryReader.MAX_EXPANSION * HistoryReader.MAX_BATCH_BYTES;
 
   /**
    * A member that waits longer gets no entries, so that it fetches a few itself and is not evicted.
@@ -70,10 +66,13 @@ final class HistoryProxy {
   private long reservedUntilNanos = Long.MIN_VALUE;
 
   HistoryProxy(
-      ModuleContext context, HistoryReader reader, EntryWorker worker, Supplier<NodeCache> nodeCacheSupplier) {
+      ModuleContext context,
+      HistoryReader reader,
+      EntryWorker worker,
+      Supplier<NodeCache> nodeCacheSupplier) {
     this.clock = context.require(Clock.SERVICE);
     this.worker = worker;
- this.nodeCacheSupplier = nodeCacheSupplier;
+    this.nodeCacheSupplier = nodeCacheSupplier;
     this.reader = reader;
     this.timer = new Timer(context, this::expireRequests);
   }
@@ -97,7 +96,8 @@ final class HistoryProxy {
           || batch.entries().getFirst().previous().slotIndex() > request.getAfterSlot()) {
         continue;
       }
-      List<SharedEntry> entries = batch.entries().stream()
+      List<SharedEntry> entries =
+          batch.entries().stream()
               .dropWhile(entry -> entry.position().slotIndex() <= request.getAfterSlot())
               .takeWhile(entry -> entry.position().slotIndex() <= request.range().lastSlot())
               .toList();
@@ -135,7 +135,7 @@ final class HistoryProxy {
 
   private void shareEntries(Request first, List<HistoryEntry> entries, long startNanos) {
     NodeCache nodeCache = nodeCacheSupplier.get();
- List<SharedEntry> shared = new ArrayList<>();
+    List<SharedEntry> shared = new ArrayList<>();
     worker.run(
         entries,
         () -> shared.addAll(SharedEntry.writeAll(entries, nodeCache)),
@@ -153,7 +153,11 @@ final class HistoryProxy {
     if (!entries.isEmpty()) {
       cache.add(new CachedBatch(first.range().generation(), entries));
       requests.removeIf(this::tryAnswer);
-      cache.removeIf(it -> !nodeCacheSupplier.get().outlastsWrite(it.entries().getFirst().header(), MAX_WRITE_BYTES));
+      cache.removeIf(
+          it ->
+              !nodeCacheSupplier
+                  .get()
+                  .outlastsWrite(it.entries().getFirst().header(), MAX_WRITE_BYTES));
       reservedEndSlot = entries.getLast().position().slotIndex();
       long nowNanos = clock.getNanos();
       reservedUntilNanos = nowNanos + Math.clamp(nowNanos - startNanos, TICK_NANOS, MAX_WAIT_NANOS);

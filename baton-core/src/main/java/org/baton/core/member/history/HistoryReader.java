@@ -30,7 +30,8 @@ public final class HistoryReader {
   /** A batch is readable only once it is complete, and occupies its source until then. */
   private static final long TARGET_BATCH_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
-  private record Callbacks(Consumer<List<HistoryEntry>> onFetched, Consumer<HistoryFailure> onFailure) {}
+  private record Callbacks(
+      Consumer<List<HistoryEntry>> onFetched, Consumer<HistoryFailure> onFailure) {}
 
   private final HistoryClient client;
   private final EntryWorker worker;
@@ -50,7 +51,8 @@ public final class HistoryReader {
     this.worker = worker;
     allocator = local.platform().getNetwork().getAllocator();
     maxBatchBytes =
-        Math.clamp(local.config().retentionBytes() / RETENTION_DIVISOR, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+        Math.clamp(
+            local.config().retentionBytes() / RETENTION_DIVISOR, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
   }
 
   void resetBatchSize() {

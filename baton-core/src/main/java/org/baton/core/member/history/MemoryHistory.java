@@ -1,6 +1,5 @@
 package org.baton.core.member.history;
 
-import java.util.LinkedHashSet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * blocks, within {@code retentionBytes}. Thread-safe.
  *
  * <p>The delegate and the standby of every node are <b>keepers</b>, and further members if that
- * makes fewer than three. Three keepers keep minutes. The others keep only what covers a tolerated pause of those three.
+ * makes fewer than three. Three keepers keep minutes. The others keep only what covers a tolerated
+ * pause of those three.
  */
 public final class MemoryHistory implements HistoryStore {
   static final int LONG_KEEPER_COUNT = 3;
@@ -82,7 +83,9 @@ public final class MemoryHistory implements HistoryStore {
     }
     membership.nodes().forEach(node -> ids.add(listCandidateIds(node).getFirst()));
     for (Node node : membership.nodes().stream().limit(LONG_KEEPER_COUNT).toList()) {
-      listCandidateIds(node).stream().takeWhile(_ -> ids.size() < LONG_KEEPER_COUNT).forEach(ids::add);
+      listCandidateIds(node).stream()
+          .takeWhile(_ -> ids.size() < LONG_KEEPER_COUNT)
+          .forEach(ids::add);
     }
     membership.nodes().forEach(node -> ids.add(node.delegate().id()));
     return List.copyOf(ids);

@@ -17,7 +17,8 @@ import org.baton.core.state.ArchivePosition;
 import org.baton.core.storage.record.ArchivedSlot;
 
 /** A {@link HistoryEntry} in the {@link NodeCache}. */
-record SharedEntry(ArchivePosition previous, ArchivePosition position, Range header, List<Range> blocks) {
+record SharedEntry(
+    ArchivePosition previous, ArchivePosition position, Range header, List<Range> blocks) {
   /** Returns no entries if the cache cannot take them. Blocks. */
   static List<SharedEntry> writeAll(List<HistoryEntry> entries, NodeCache cache) {
     List<ByteBuffer> parts = new ArrayList<>();
@@ -33,7 +34,8 @@ record SharedEntry(ArchivePosition previous, ArchivePosition position, Range hea
     List<SharedEntry> shared = new ArrayList<>();
     for (HistoryEntry entry : entries) {
       Range header = ranges.next();
-      List<Range> blocks = Stream.generate(ranges::next).limit(entry.slot().listBlocks().size()).toList();
+      List<Range> blocks =
+          Stream.generate(ranges::next).limit(entry.slot().listBlocks().size()).toList();
       shared.add(new SharedEntry(entry.previous(), entry.position(), header, blocks));
     }
     return shared;
@@ -47,7 +49,8 @@ record SharedEntry(ArchivePosition previous, ArchivePosition position, Range hea
         copies.add(readRange(block, cache, allocator, Block::parse));
       }
       byte[] headerBytes = readRange(header, cache, allocator, ByteBufUtil::getBytes);
-      var entry = new HistoryEntry(previous, position, ArchivedSlot.decodeWithBlocks(headerBytes, copies));
+      var entry =
+          new HistoryEntry(previous, position, ArchivedSlot.decodeWithBlocks(headerBytes, copies));
       copies.clear();
       return entry;
     } finally {
@@ -55,7 +58,8 @@ record SharedEntry(ArchivePosition previous, ArchivePosition position, Range hea
     }
   }
 
-  private <T> T readRange(Range range, NodeCache cache, ByteBufAllocator allocator, Function<ByteBuf, T> parser)
+  private <T> T readRange(
+      Range range, NodeCache cache, ByteBufAllocator allocator, Function<ByteBuf, T> parser)
       throws IOException {
     ByteBuf copy = allocator.buffer(range.byteCount(), range.byteCount());
     try {

@@ -1,8 +1,8 @@
 package org.baton.core.member.service;
 
-import org.baton.core.memory.NodeCache;
 import java.util.Map;
 import org.baton.api.Termination;
+import org.baton.core.memory.NodeCache;
 import org.baton.core.service.NodeChoice;
 import org.baton.core.service.NodeRequest;
 import org.baton.core.service.StreamRecord;

@@ -37,7 +37,9 @@ final class Spool {
     this.platform = platform;
   }
 
-  /** Keeps the first 5 MiB in memory, and 16 MiB if the file cannot be written. Precedes any write. */
+  /**
+   * Keeps the first 5 MiB in memory, and 16 MiB if the file cannot be written. Precedes any write.
+   */
   void enableMemoryFallback() {
     hasMemoryFallback = true;
   }

@@ -59,10 +59,13 @@ public record ArchivedSlot(
   }
 
   /** {@code blockParser} verifies a block, and may consume its argument. */
-  public static ArchivedSlot decode(ArchiveReader.Entry entry, Function<ByteBuffer, Block> blockParser)
-      throws IOException {
+  public static ArchivedSlot decode(
+      ArchiveReader.Entry entry, Function<ByteBuffer, Block> blockParser) throws IOException {
     ArchivedSlot slot =
-        decodePayload(entry, Function.identity(), bytes -> decodeWithBlocks(bytes, parseBlocks(entry.blocks(), blockParser)));
+        decodePayload(
+            entry,
+            Function.identity(),
+            bytes -> decodeWithBlocks(bytes, parseBlocks(entry.blocks(), blockParser)));
     if (entry.previous().lastIndex() + slot.countMessages() != entry.position().lastIndex()) {
       throw new IOException(
           "the entry of %s has %d messages, so it does not follow %s"
@@ -95,7 +98,8 @@ public record ArchivedSlot(
     return decodeWithBlocks(bytes, parseBlocks(blockBytes, Block::parseCopy));
   }
 
-  private static List<Block> parseBlocks(List<ByteBuffer> blockBytes, Function<ByteBuffer, Block> parser) {
+  private static List<Block> parseBlocks(
+      List<ByteBuffer> blockBytes, Function<ByteBuffer, Block> parser) {
     return blockBytes.stream().map(ByteBuffer::duplicate).map(parser).toList();
   }
 
