@@ -20,6 +20,7 @@ import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.LogReader;
+import org.baton.core.memory.NodeCache;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.node.stream.UnloadedBlocks;
 import org.baton.core.platform.Platform;
@@ -108,6 +109,10 @@ final class Attachment {
     Follower current = follower;
     boolean isReady = delegation.isDelegate() || (current != null && current.hasReadStream());
     return new NodeChoice(isReady ? selectedNodeId : 0, List.copyOf(unusableNodeIds));
+  }
+
+  NodeCache openCache() {
+    return Optional.ofNullable(memory).orElseThrow().openCache();
   }
 
   /** See {@link OwnNode#enter}. */

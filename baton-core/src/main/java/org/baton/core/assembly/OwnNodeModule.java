@@ -6,6 +6,7 @@ import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.service.DurabilityGate;
 import org.baton.core.member.service.OwnNode;
+import org.baton.core.memory.NodeCache;
 import org.baton.core.service.NodeChoice;
 import org.baton.core.service.NodeRequest;
 import org.baton.core.service.StreamRecord;
@@ -106,6 +107,11 @@ final class OwnNodeModule implements ProtocolModule, OwnNode {
   @Override
   public long getRevisionToMark() {
     return consumer.getRevisionToMark();
+  }
+
+  @Override
+  public NodeCache openCache() {
+    return attachment.openCache();
   }
 
   @Override

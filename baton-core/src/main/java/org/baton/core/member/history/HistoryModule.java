@@ -12,6 +12,7 @@ import org.baton.api.Termination;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.FileTransfer.Priority;
+import org.baton.core.memory.NodeCache;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.storage.record.HistoryRetention;
@@ -42,10 +43,13 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final HistoryClient backfillClient;
   private final HistoryClient proxyClient;
   private final HistoryClient upstreamClient;
+  private final EntryWorker worker;
   private final GapFetcher fetcher;
+
   private final Optional<DiskParts> diskParts;
   private List<Peer> sources = List.of();
   private @Nullable Roster roster;
+  private @Nullable NodeCache nodeCache;
 
   public HistoryModule(
       ModuleContext context,
@@ -72,12 +76,13 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
     proxyClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
     upstreamClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
+    worker = new EntryWorker(local.platform(), protocolExecutor);
     var proxy =
         new HistoryProxy(
-            context, local.platform(), protocolExecutor, new HistoryReader(upstreamClient));
+            context, new HistoryReader(local, upstreamClient, worker), worker, this::getNodeCache);
     transfer.setProxy(
         request ->
-            request instanceof HistoryRequest.ProxiedEntries range
+            request instanceof HistoryRequest.ProxiedEntries range && roster != null
                 ? Optional.of(proxy.requestEntries(range))
                 : Optional.empty());
     fetcher =
@@ -85,7 +90,8 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             context,
             local,
             backlog,
-            new HistoryReader(catchUpClient),
+            new HistoryReader(local, catchUpClient, worker),
+            worker,
             proxyClient,
             this::findProxy,
             terminator);
@@ -109,7 +115,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
 
   /** Frees the history in memory, and the spooled files. Called when the member terminates. */
   public void close() {
-    backlog.discardBatches();
+    worker.close();
     transfer.close();
     memoryHistory.close();
   }
@@ -159,13 +165,19 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             it -> it.member().equals(local.self()) && it.state() == ArchiveMember.State.SYNCED);
   }
 
-  /** The first of a node's laggards fetches for all, unless their host has an archive. */
-  private Optional<Peer> findProxy() {
+  /** The last of a node's laggards fetches for all. The first is more often its delegate. */
+  private Optional<GapFetcher.Proxy> findProxy() {
     List<Long> laggardIds = node.getStatus().laggardIds();
-    return roster == null
-            || laggardIds.size() < 2
-            || sources.stream().limit(1).anyMatch(it -> it.host().equals(local.self().host()))
+    return roster == null || laggardIds.size() < 2
         ? Optional.empty()
-        : Optional.ofNullable(roster.findMember(laggardIds.getFirst()));
+        : Optional.ofNullable(roster.findMember(laggardIds.getLast()))
+            .map(member -> new GapFetcher.Proxy(member, getNodeCache()));
+  }
+
+  private NodeCache getNodeCache() {
+    if (nodeCache == null) {
+      nodeCache = node.openCache();
+    }
+    return nodeCache;
   }
 }

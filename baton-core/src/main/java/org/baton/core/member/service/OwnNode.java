@@ -2,6 +2,7 @@ package org.baton.core.member.service;
 
 import java.util.Map;
 import org.baton.api.Termination;
+import org.baton.core.memory.NodeCache;
 import org.baton.core.service.NodeChoice;
 import org.baton.core.service.NodeRequest;
 import org.baton.core.service.StreamRecord;
@@ -43,6 +44,9 @@ public interface OwnNode {
 
   /** Returns the revision of the last {@link Command.MarkRecord}, or 0. */
   long getRevisionToMark();
+
+  /** Called after the first epoch. */
+  NodeCache openCache();
 
   /** Called after the first epoch. */
   DurabilityGate getDurabilityGate();
