@@ -44,6 +44,10 @@
 #define PAGING 0 /* 1 lets a Chain end before the sender's log does. */
 #endif
 
+#ifndef SKIPS
+#define SKIPS 0 /* 1 lets a member skip to any chosen slot. skip.pml covers who has the blocks. */
+#endif
+
 /* Rounds are numbered in the order of Round.compareTo. The first of an epoch has no election. */
 #define NEW_FIRST_ROUND (OLD_ELECTIONS + 1)
 #define ROUND_COUNT (NEW_FIRST_ROUND + 1 + NEW_ELECTIONS)
@@ -272,6 +276,45 @@ inline mergeChain(last) {
   }
 }
 
+/* Replica.skipTo. The log array keeps the skipped positions, so that the properties can see them. */
+#define canSkipTo(position) \
+  (SKIPS && slots[position].isChosen && !slots[position].isVoid \
+   && getIndex(position) > self.executedIndex && getSlotEpoch(position) >= ownEpoch \
+   && (contains(NEW_VOTERS, _pid) || (getSlotEpoch(position) == 0 && slots[position].command == NO_COMMAND)))
+
+inline skipTo(target) {
+#ifdef BUG_SKIP_DROPS_VOTED_SLOTS
+  truncateAfter(0);
+#else
+  if
+  :: !isInLog(target) -> truncateAfter(0)
+  :: else
+  fi;
+#endif
+  cursor = target;
+  do
+  :: cursor > 0 -> self.log[getIndex(cursor)] = cursor; cursor = slots[cursor].previous
+  :: else -> break
+  od;
+  self.executedIndex = getIndex(target);
+  self.lastIndex = (self.lastIndex > self.executedIndex -> self.lastIndex : self.executedIndex);
+  self.heldIndex = (self.heldIndex > self.executedIndex -> self.heldIndex : self.executedIndex);
+  self.decidedIndex = (self.decidedIndex > self.executedIndex -> self.decidedIndex : self.executedIndex);
+#ifdef BUG_SKIP_FORGETS_PROMISE
+  self.promisedRound = getRound(target);
+#else
+  promiseRound(getRound(target));
+#endif
+  self.hasAnnouncedView = getSlotEpoch(target);
+  self.hasEndedEpoch = (getSlotEpoch(target) || slots[target].command == CHANGE_VIEW);
+  if
+  :: slots[target].command == CHANGE_VIEW ->
+    truncateAfter(self.executedIndex);
+    self.promisedRound = NEW_FIRST_ROUND
+  :: else
+  fi
+}
+
 /* SlotLog.decide: the index up to which a decision applies to this log, or 0. */
 #ifdef BUG_DECIDE_BY_INDEX
 #define getDecidedPrefix(decision) (getIndex(decision) <= self.lastIndex -> getIndex(decision) : 0)
@@ -427,7 +470,7 @@ active [MEMBER_COUNT] proctype runMember() {
     }
   }
 
-  /* A Push, a Chain or a Decision arrives, for any slot of this member's epoch. */
+  /* A Push, a Chain or a Decision arrives, for any slot of this member's epoch, or a snapshot. */
   :: atomic {
     highestPosition > 0 ->
     do
@@ -467,6 +510,8 @@ active [MEMBER_COUNT] proctype runMember() {
       self.decidedIndex = getDecidedPrefix(choice);
       finishStep()
     };
+      break
+    :: d_step { canSkipTo(choice) -> skipTo(choice); finishStep() };
       break
     :: choice == highestPosition -> break
     od;

@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.listArchiving;
 import static org.baton.simulator.RestartScripts.listOnArchiveHosts;
@@ -104,15 +105,18 @@ class CatchUpTest {
         });
   }
 
-  @ParameterizedTest(name = "{0} per host")
-  @ValueSource(ints = {1, 2})
-  void laggingNodeCompletesTheMajorityAfterAllArchivesCrash(int membersPerHost) {
+  /** Beyond the tail, the laggard skips ahead. It votes, although nobody can serve its gap. */
+  @ParameterizedTest(name = "{0} per host, within the tail {1}")
+  @CsvSource({"1, true", "2, true", "1, false", "2, false"})
+  void laggingNodeCompletesTheMajorityAfterAllArchivesCrash(int membersPerHost, boolean isWithinTail) {
     RestartScripts.runScript(
         RestartScripts.createSettings(8 * membersPerHost)
             .withHostCount(8)
-            .withBuffers(2 << 20, 4 * RETENTION_BYTES),
+            .withBuffers(2 << 20, (isWithinTail ? 128 : 4) * RETENTION_BYTES),
         cluster -> {
-          cluster.forbidEvictions();
+          if (isWithinTail) {
+            cluster.forbidEvictions();
+          }
           cluster.getWorkload().start(LOAD);
           SimulatedMember laggard = RestartScripts.listOnNonArchiveHost(cluster).getLast();
           String host = laggard.getSelf().host();
@@ -129,8 +133,14 @@ class CatchUpTest {
           RestartScripts.losePower(cluster, listOnArchiveHosts(cluster));
           network.setInterceptor(it -> it);
 
+          List<SimulatedMember> observers =
+              cluster.listRunning().stream()
+                  .filter(it -> isWithinTail || !it.getSelf().host().equals(host))
+                  .toList();
           awaitCondition(
-              cluster, () -> laggard.getApplication().getLastIndex() > orderedIndex + 500, TIMEOUT);
+              cluster,
+              () -> observers.stream().allMatch(it -> it.getApplication().getLastIndex() > orderedIndex + 500),
+              TIMEOUT);
         });
   }
 

@@ -66,6 +66,7 @@ final class DelegateTest {
         cluster -> {
           SimulatedMember creator = cluster.listDelegates().getFirst();
           View view = creator.getApplication().getView();
+          cluster.getWorld().setMaxRepairTailBytes(0);
           // These blocks are too small to be compressed, so no delivery thread caches one.
           cluster.getWorkload().start(new Workload.Settings(50, 1, 1, 8, 0, 0));
           for (int count = 0; count < 50; count++) {
@@ -242,9 +243,11 @@ final class DelegateTest {
           Scripts.disableRetransmission(cluster);
           cluster.getFaults().partition(List.of(cluster.getMembers().getLast()), false, PAUSE);
           cluster.runFor(PAUSE.minusMillis(100));
+          long orderedIndex = Scripts.getLeader(cluster).getStatus().orderedIndex();
           cluster.getFaults().crash(cluster.listDelegates().getFirst(), false);
           cluster.runFor(PAUSE.multipliedBy(2));
-          assertThat(cluster.sumCounter("blocks_repaired")).isGreaterThan(20);
+          assertThat(cluster.getMembers().getLast().getApplication().getLastIndex())
+              .isGreaterThan(orderedIndex);
         });
   }
 

@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.baton.core.platform.Network;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
@@ -59,11 +60,14 @@ final class DepartureTest {
         ClusterSettings.of(5),
         cluster -> {
           SimulatedMember leaver = leaveWithoutInboundFrames(cluster, Duration.ofSeconds(4));
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setInterceptor(it -> it.priority() == Network.Priority.BULK && it.destination().equals(leaver.getSelf()) ? Scripts.dropFrame(it) : it);
+          cluster.runFor(Duration.ofSeconds(4));
           Termination termination = awaitTermination(cluster, leaver);
 
-          assertThat(termination.cause()).isEqualTo(Termination.Cause.EVICTED);
-          assertThat(termination.detail())
-              .endsWith("after index " + leaver.getApplication().getLastIndex());
+          network.setInterceptor(it -> it);
+
+          assertThat(termination.cause()).isEqualTo(Termination.Cause.EVICTED); assertThat(termination.detail()) .endsWith("after index " + leaver.getApplication().getLastIndex());
           assertThat(termination.shouldRejoin()).isFalse();
         });
   }

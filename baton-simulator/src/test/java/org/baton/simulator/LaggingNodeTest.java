@@ -1,5 +1,8 @@
 package org.baton.simulator;
 
+import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.cluster.Outcome;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -59,10 +62,9 @@ class LaggingNodeTest {
   }
 
   @Test
-  void laggingNodeIsEvictedBeforeItFormsAMajorityWithJoiners() {
-    Scripts.assertPasses(
-        3,
-        cluster -> {
+  void laggingNodeStaysBesideAMajorityOfJoiners() {
+ Scripts.assertPasses(3, cluster -> {
+ cluster.forbidEvictions();
           SimulatedMember laggard = cluster.listCoordinators().getLast();
           delayBlocks(cluster, laggard);
 
@@ -73,26 +75,24 @@ class LaggingNodeTest {
               cluster,
               () -> joiners.stream().allMatch(SimulatedMember::isActive),
               Duration.ofSeconds(12));
-          assertLagEviction(cluster, laggard);
           endDelay(cluster, laggard);
         });
   }
 
   @Test
-  void laggingNodeIsEvictedOnceTooFewVotersHoldItsBacklog() {
-    Scripts.assertPasses(
-        3,
-        cluster -> {
+  void laggingNodeStaysWhenOneOfItsTwoSourcesLeaves() {
+ Scripts.assertPasses(3, cluster -> {
+ cluster.forbidEvictions();
           SimulatedMember laggard = cluster.listCoordinators().getLast();
           SimulatedMember source = cluster.listCoordinators().get(1);
           delayBlocks(cluster, laggard);
           Scripts.awaitCondition(
               cluster, cluster.getFaults().join()::isActive, Duration.ofSeconds(5));
 
-          cluster.getFaults().leave(source);
-          cluster.runFor(Duration.ofSeconds(2));
+          excuseLateViews(cluster, laggard);
+ cluster.getFaults().leave(source); cluster.runFor(Duration.ofSeconds(2));
 
-          assertLagEviction(cluster, laggard);
+          assertThat(source.isRunning()).isFalse();
           endDelay(cluster, laggard);
         });
   }
@@ -102,10 +102,7 @@ class LaggingNodeTest {
   @CsvSource({"false, 2", "true, 2", "true, 300"})
   void minorityMayCrashRightAfterTheEvictionOfASource(boolean hasArchive, int roundTripMillis) {
     ClusterSettings settings = ClusterSettings.of(4);
-    Scripts.assertPasses(
-        1,
-        hasArchive ? settings.withArchive(new ClusterSettings.Archive(7, 8 << 20)) : settings,
-        cluster -> {
+    Consumer<Cluster> script = cluster -> {
           List<SimulatedMember> sources = cluster.listCoordinators();
           SimulatedMember laggard = Scripts.listOrdinary(cluster).getFirst();
           useSingleSender(cluster);
@@ -133,7 +130,19 @@ class LaggingNodeTest {
           long sequence = observer.send(new byte[100]);
           Scripts.awaitCondition(
               cluster, () -> observer.getAcceptedSequence() >= sequence, Duration.ofSeconds(30));
-        });
+        };
+
+    Outcome outcome =
+        new Simulation(
+                1,
+                hasArchive ? settings.withArchive(new ClusterSettings.Archive(7, 8 << 20)) : settings,
+                null)
+            .run(Scripts.addLoad(script));
+
+    // Without an archive, nobody has the laggard's gap. It votes, but delivers no view until its eviction.
+    assertThat(outcome.violations())
+        .allMatch(it -> !hasArchive && it.detail().matches(".*; member 3#\\w+ installed a view without it: never"));
+    assertThat(outcome.totals().get("runs", "converged")).isEqualTo(1);
   }
 
   @Test
@@ -158,10 +167,9 @@ class LaggingNodeTest {
   }
 
   @Test
-  void leaveOfAllSourcesEvictsTheLaggingNodeFirst() {
-    Scripts.assertPasses(
-        3,
-        cluster -> {
+  void lastSourceOfALaggingNodeLeavesOnceThatHasCaughtUp() {
+ Scripts.assertPasses(3, cluster -> {
+ cluster.forbidEvictions();
           List<SimulatedMember> members = cluster.listCoordinators();
           SimulatedMember laggard = members.getLast();
           useSingleSender(cluster);
@@ -169,12 +177,13 @@ class LaggingNodeTest {
           SimulatedMember joiner = cluster.getFaults().join();
           Scripts.awaitCondition(cluster, joiner::isActive, Duration.ofSeconds(5));
 
-          members.subList(0, 2).forEach(cluster.getFaults()::leave);
+          excuseLateViews(cluster, laggard);
+ members.subList(0, 2).forEach(cluster.getFaults()::leave);
           cluster.runFor(Duration.ofSeconds(2));
 
-          assertThat(joiner.getStatus().view().members())
-              .doesNotContainAnyElementsOf(members.stream().map(SimulatedMember::getSelf).toList());
+          assertThat(members.subList(0, 2)).filteredOn(SimulatedMember::isRunning).hasSize(1);
           endDelay(cluster, laggard);
+          members.subList(0, 2).forEach(source -> assertLeaves(cluster, source));
         });
   }
 
@@ -389,14 +398,6 @@ class LaggingNodeTest {
     network.setInterceptor(it -> it);
   }
 
-  private static void assertLagEviction(Cluster cluster, SimulatedMember laggard) {
-    assertThat(Scripts.getLeader(cluster).getStatus().departures())
-        .anyMatch(
-            it ->
-                it.member().equals(laggard.getSelf())
-                    && it.reason().contains("lags behind the admission"));
-  }
-
   /** The delay grows in steps, because a member that consumes nothing for 10 s is evicted. */
   private static void delayBlocks(Cluster cluster, SimulatedMember laggard) {
     for (int delaySeconds : List.of(8, 16)) {
@@ -406,6 +407,11 @@ class LaggingNodeTest {
           .setBulkDelay(laggard.getIndex(), Duration.ofSeconds(delaySeconds).toNanos());
       cluster.runFor(Duration.ofSeconds(delaySeconds));
     }
+  }
+
+  /** The checker knows of no delayed blocks, but lets a slow member get a view after its backlog. */
+  private static void excuseLateViews(Cluster cluster, SimulatedMember laggard) {
+    cluster.getFaults().slowConsumer(laggard, Duration.ofNanos(1000), Duration.ofSeconds(20));
   }
 
   private static void endDelay(Cluster cluster, SimulatedMember laggard) {

@@ -94,8 +94,8 @@ final class Delegation {
   }
 
   /** Returns 0 unless this member is the delegate. */
-  long getStableSlot() {
-    return findNode().map(NodeStack::getStableSlot).orElse(0L);
+  long getSettledEpoch() {
+ return findNode().map(NodeStack::getSettledEpoch).orElse(0L);
   }
 
   /** Runs one turn of the node side. Its frames and records leave only after its commit. */

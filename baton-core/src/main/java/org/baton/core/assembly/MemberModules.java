@@ -141,7 +141,7 @@ record MemberModules(
                     context,
                     local,
                     delegation::isDelegate,
-                    delegation::getStableSlot,
+                    delegation::getSettledEpoch,
                     restart::recordPoll));
     DiagnosticsModule diagnostics =
         stack.install(

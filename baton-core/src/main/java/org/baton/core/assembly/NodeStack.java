@@ -1,5 +1,7 @@
 package org.baton.core.assembly;
 
+import org.baton.core.node.skip.SkipModule;
+import org.baton.core.node.skip.ReplicatedModules;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.List;
@@ -63,6 +65,7 @@ public final class NodeStack {
   private final StreamPublisher stream;
   private final BlockStoreModule store;
   private final DeliveryModule delivery;
+  private final SkipModule snapshots;
   private final OutboxModule outbox;
   private final HealthModule health;
   private final FailoverModule failover;
@@ -124,9 +127,11 @@ public final class NodeStack {
     DurabilityModule durability = stack.install(FixedModule.DURABILITY, DurabilityModule::new);
     stack.install(
         FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));
-    recovery =
-        new TakeoverLog(
-            log, new TakeoverLog.Modules(store, replicatedLog, delivery, durability, liveness));
+    var modules = new ReplicatedModules(store, replicatedLog, delivery, durability);
+    long logBytes = log.getMemory().getLogCapacityBytes();
+    snapshots =
+        stack.install(FixedModule.SKIP, context -> new SkipModule(context, local, modules, logBytes));
+    recovery = new TakeoverLog(log, modules, snapshots, liveness);
     store.setBlockLog(log);
     services.abandonWhen(this::isDeposed);
     services.start();
@@ -141,31 +146,35 @@ public final class NodeStack {
   public void recover() {
     log.beginTurn(store);
     recovery.restoreModules(self, network.getAllocator());
-    stack.getServices().runPending();
-    if (!isDeposed()) {
-      replicatedLog.resume();
-      log.getMemory().signalDelegate();
-    }
-  }
+resumeLog();
+ if (!isDeposed()) {
+ log.getMemory().signalDelegate();
+}
+}
 
   /** Runs the stack until it is idle, and returns the records that the next commit publishes. */
   public List<StreamRecord> runOnce() {
     log.beginTurn(store);
+    replicatedLog.beginTurn();
+    snapshots.releaseStableSlots();
     if (log.getWriter().pollSignal()) {
       stack.advanceClock();
       members.pollFollowers(outbox::addRun);
     }
     stack.runOnce();
+if (!isDeposed() && snapshots.trySkipAhead()) {
+      resumeLog();
+    }
     if (isDeposed()) {
       return List.of();
     }
+    snapshots.takeSnapshotIfDue();
     log.forgetReleasedBlocks(store);
     log.releaseUnloadedBlocks(delivery.getStableSlot());
     if (log.isEnabled() && delivery.getEpochStart().isPresent()) {
       if (log.pollDiscardDue()) {
         discardUncutBlocks();
-        // A node that lags may need this memory to reach the checkpoint that frees it.
-        delivery.releaseBlocks(replicatedLog.findPendingStableSlot());
+        
         if (log.isSlotBlocked()) {
           // The group may need this node's vote to evict the node for which it retains blocks.
           log.unloadBlocks(delivery.collectPublishedBlockIds(), delivery.getPublishedSlot(), store);
@@ -178,6 +187,14 @@ public final class NodeStack {
     network.publishChangedLinks(stream);
     delivery.markPublished();
     return stream.takeRecords();
+  }
+
+  private void resumeLog() {
+    stack.getServices().runPending();
+    if (!isDeposed()) {
+replicatedLog.resume();
+ stack.getServices().runPending();
+}
   }
 
   /** A deposed delegate abandons its turn, whose commit would fail. */
@@ -237,8 +254,8 @@ public final class NodeStack {
     return stack.getServices().describeModules();
   }
 
-  public long getStableSlot() {
-    return delivery.getStableSlot();
+  public long getSettledEpoch() {
+ return delivery.getSettledEpoch();
   }
 
   public Lanes.Statistics getBlockStatistics() {

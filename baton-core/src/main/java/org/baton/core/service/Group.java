@@ -23,14 +23,11 @@ public interface Group {
 
   long getExecutedSlot();
 
-  /** Returns the last slot whose blocks this node need not retain for any other. */
+  /** Returns the slot of this node's snapshot, after which it retains all slots and blocks. */
   long getStableSlot();
 
   /** Tells whether the last executed slot left runs unordered for lack of shared memory. */
   boolean isMemoryLimited();
-
-  /** Returns the epoch that admitted this node, which holds no slot of an earlier one. */
-  long getEntryEpoch();
 
   /** Returns the index of the last message that was ordered. */
   long getOrderedIndex();
@@ -59,6 +56,9 @@ public interface Group {
     default void onExecuted(ExecutedSlot slot) {}
 
     default void onCheckpoint(Command.Checkpoint checkpoint) {}
+
+    /** This node has skipped slots, for which there is no {@link #onExecuted}. Follows {@link #onState}. */
+    default void onSkipped() {}
 
     /** A view change dropped runs of this node's members that were cut, but not yet deliverable. */
     default void onRunsDropped() {}

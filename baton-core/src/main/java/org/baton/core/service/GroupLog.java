@@ -23,8 +23,8 @@ public interface GroupLog {
   /** The slots up to {@code position} were executed, and {@code roster} is now in force. */
   void markExecuted(Position position, Roster roster);
 
-  /** Forgets the slots before {@code slotIndex}, which every member has executed. */
-  void discardBefore(long slotIndex);
+  /** Returns the highest {@link Command.Checkpoint#stableSlot} that has arrived. */
+  long getStableSlot();
 
   /** Asks {@code source} for the slots and blocks that this node lacks. */
   void catchUpFrom(Peer source);

@@ -31,7 +31,7 @@ public interface Lanes {
   void markOrdered(Cut cut);
 
   /**
-   * No node needs this ordered block any more. The delegate's application needs it up to {@code
+   * Only repairs still need this ordered block. The delegate's application needs it up to {@code
    * slotIndex}.
    */
   void markStable(BlockId id, long slotIndex);

@@ -32,9 +32,9 @@ public record MemberReport(
   /**
    * The part that changes rarely. The node is told of each change at once.
    *
-   * @param settledEpoch on the leader's delegate, its epoch once the nodes that left before it have
-   *     terminated or fallen silent; otherwise 0
-   * @param entrySlot the slot that admitted the member
+   * @param settledEpoch on the leader's delegate, the lowest epoch of any node that has left and still
+   *     answers, or its own epoch; otherwise 0
+   * @param entryEpoch the epoch that admitted the member
    */
   public record Details(
       boolean modulesLoaded,
@@ -42,7 +42,7 @@ public record MemberReport(
       DiskStatus disk,
       Optional<SwapPreparation> swap,
       long settledEpoch,
-      long entrySlot) {
+      long entryEpoch) {
     public static final Details INITIAL =
         new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0);
   }

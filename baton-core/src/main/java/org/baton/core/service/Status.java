@@ -8,7 +8,7 @@ import org.baton.spi.service.Round;
 /**
  * What a node tells each coordinator that probes it.
  *
- * @param entryEpoch the node holds no slot of an earlier epoch
+ * @param stableSlot see {@link Group#getStableSlot}
  * @param writtenPosition the last block of the node's own lane
  * @param orderableBytes its shared memory for blocks after {@code executedSlot}, or Long.MAX_VALUE
  * @param multicastFailing the node's blocks or runs have lately moved by repair alone
@@ -21,7 +21,7 @@ import org.baton.spi.service.Round;
  * @param failedMembers its members that must be evicted
  */
 public record Status(
-    long entryEpoch,
+    long stableSlot,
     long epoch,
     Round promisedRound,
     long executedSlot,

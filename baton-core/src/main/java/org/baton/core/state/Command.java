@@ -32,10 +32,11 @@ public sealed interface Command {
   /**
    * The leader's periodic slot. Its absence is a stall, even in an idle group.
    *
-   * @param stableSlot every member has executed the slots up to this one
+   * @param stableSlot nodes may release the slots up to this one, and a lagging node may skip them
+   * @param settledEpoch every node that left before this epoch has terminated, or fallen silent
    * @param expectsEviction a node is silent to the leader
    */
-  record Checkpoint(long stableSlot, boolean expectsEviction) implements Command {
+  record Checkpoint(long stableSlot, long settledEpoch, boolean expectsEviction) implements Command {
 
     @Override
     public boolean repeats(Command other) {

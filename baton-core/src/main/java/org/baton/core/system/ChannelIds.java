@@ -17,6 +17,7 @@ public final class ChannelIds {
   public static final int RESTART = 13;
   public static final int RELAY = 14;
   public static final int ROUND_TRIP_PROBE = 15;
+  public static final int NODE_SNAPSHOTS = 16;
   public static final int MODULE_WINDOWS = 20;
   public static final int LINK_CHECKS = 21;
   public static final int LINK_PROBES = 22;

@@ -24,6 +24,7 @@ public final class Simulation {
       List.of(
           "recoveries_opened",
           "takeovers",
+          "node_skips",
           "ordering_deadlines_missed",
           "slots_relayed",
           "blocks_repaired",

@@ -512,6 +512,11 @@ public final class SimulatedProcess implements Platform, Network {
   }
 
   @Override
+  public long getRepairTailBytes() {
+    return Math.min(world.getMaxRepairTailBytes(), Platform.super.getRepairTailBytes());
+  }
+
+  @Override
   public long getMaxHeapBytes() {
     return maxHeapBytes;
   }

@@ -23,6 +23,7 @@ public final class World {
   private volatile @Nullable HandlerGuard activeGuard;
   private @Nullable Function<SimulatedProcess, ProcessCosts> costFactory;
   private boolean hasRealChunks;
+  private long maxRepairTailBytes = Long.MAX_VALUE;
   private long maxTaskDelayNanos = MICROSECONDS.toNanos(200);
 
   /** {@code traceOutput} receives the lines of the trace, or is null. */
@@ -77,6 +78,15 @@ public final class World {
 
   long getMaxTaskDelayNanos() {
     return maxTaskDelayNanos;
+  }
+
+  /** A node that lags by more than {@code byteCount} skips ahead. */
+  public void setMaxRepairTailBytes(long byteCount) {
+    maxRepairTailBytes = byteCount;
+  }
+
+  long getMaxRepairTailBytes() {
+    return maxRepairTailBytes;
   }
 
   /** Limits how long a thread takes to wake. Background tasks take up to 20 times as long. */

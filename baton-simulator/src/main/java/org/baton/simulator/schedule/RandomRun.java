@@ -1,5 +1,6 @@
 package org.baton.simulator.schedule;
 
+import org.baton.simulator.platform.SeededRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The run that a seed stands for. */
 public final class RandomRun {
+  /** Odd seeds have one of these tails, so that a pause or a lost block makes a node skip ahead. */
+  private static final List<Long> SMALL_TAIL_BYTES = List.of(0L, 0L, 64L << 10, 1L << 20);
+
   private RandomRun() {}
 
   /**
@@ -38,6 +42,9 @@ public final class RandomRun {
     return new Simulation(seed, settings.cluster(), traceOutput)
         .run(
             cluster -> {
+              if (seed % 2 != 0) {
+                cluster.getWorld().setMaxRepairTailBytes(new SeededRandom(seed).choose(SMALL_TAIL_BYTES));
+              }
               AnswerPoller poller = new AnswerPoller(cluster);
               poller.start();
               Runnable schedule =

@@ -27,9 +27,6 @@ final class StarvedHostTest {
 
   /** The starved host's senders offer 11% of the load. */
   @Test
-  @KnownIssue(
-      value = "H79: the starved host slows the others",
-      failure = "\\[rates\\] Expecting all elements of: .*")
   void healthyMembersKeepTheirRate() {
     assertThat(run.starvedRates())
         .as("rates")

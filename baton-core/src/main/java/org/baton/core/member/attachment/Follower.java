@@ -275,7 +275,7 @@ public final class Follower {
     RawRecord record;
     while ((record = rawRecords.peek()) != null
         && hasReadStream
-        && record.type() != RecordTypes.EXECUTED_WITH_STATE
+        && record.type() != RecordTypes.EXECUTED_WITH_STATE && record.type() != RecordTypes.SKIPPED
         && !consumer.isArchiving()) {
       consumeRecord(rawRecords.remove());
     }
@@ -293,7 +293,7 @@ public final class Follower {
     switch (record.type()) {
       case RecordTypes.DURABLE ->
           consumer.accept(StreamDecoder.decodeDurable(body), publishedNanos);
-      case RecordTypes.NOTICE -> consumer.accept(StreamDecoder.decodeNotice(body), publishedNanos);
+      case RecordTypes.NOTICE, RecordTypes.SKIPPED -> consumer.accept(StreamDecoder.decodeNotice(body), publishedNanos);
       case RecordTypes.FLOOR -> pins.addFloor(body.getLong());
       case RecordTypes.UNLOADED_RANGE ->
           copyUnloadedBlocks(body.getLong(), body.getLong(), body.getLong());

@@ -45,8 +45,7 @@ import org.jspecify.annotations.Nullable;
  * Connects removed nodes with the group. It is on the member side, so it survives takeovers, and
  * reaches whichever member listens at an address.
  *
- * <p>The leader's delegate polls each node that has left until it has terminated, because the group
- * retains its last slots for that long. It also polls evicted members, which may know no current
+ * <p>The leader's delegate polls each node that has left until it has terminated, because a member that has its last slots stays for that long. It also polls evicted members, which may know no current
  * one. A delegate without a majority asks the addresses that it knows whether its node was removed.
  */
 public final class RemovalModule implements ProtocolModule, OwnNode.Events {
@@ -70,7 +69,7 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   private final Peer self;
   private final OwnNode node;
   private final BooleanSupplier isDelegate;
-  private final LongSupplier stableSlot;
+  private final LongSupplier settledEpoch;
   private final Consumer<Peer> onPolled;
   private final Clock clock;
   private final SeedAddresses seeds;
@@ -81,7 +80,7 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   private final EvictedMembers evictedMembers = new EvictedMembers();
   private final Deque<String> unaskedAddresses = new ArrayDeque<>();
   private @Nullable GroupState state;
-  private long entrySlot;
+  private long entryEpoch;
   private long epochBoundarySlot;
   private long epochStartNanos;
   private boolean isInLeadingNode;
@@ -89,17 +88,17 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   private boolean isRemoved;
   private boolean hasLeft;
 
-  /** {@code stableSlot} supplies 0 on a follower. {@code onPolled} gets the source of each poll. */
+  /** {@code settledEpoch} supplies 0 on a follower. {@code onPolled} gets the source of each poll. */
   public RemovalModule(
       ModuleContext context,
       LocalMember local,
       BooleanSupplier isDelegate,
-      LongSupplier stableSlot,
+      LongSupplier settledEpoch,
       Consumer<Peer> onPolled) {
     this.self = local.self();
     this.node = context.require(OwnNode.SERVICE);
     this.isDelegate = isDelegate;
-    this.stableSlot = stableSlot;
+    this.settledEpoch = settledEpoch;
     this.onPolled = onPolled;
     this.clock = context.require(Clock.SERVICE);
     this.seeds = new SeedAddresses(local, local.config().seeds());
@@ -113,12 +112,12 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
 
   /** See {@link MemberReport.Details#settledEpoch}. */
   public long getSettledEpoch() {
-    return isLeadingDelegate() && leavingNodes.isEmpty() ? requireNonNull(state).getEpoch() : 0;
+    return isLeadingDelegate() ? leavingNodes.findMinEpoch(requireNonNull(state).getEpoch()) : 0;
   }
 
-  /** See {@link MemberReport.Details#entrySlot}. */
-  public long getEntrySlot() {
-    return entrySlot;
+  /** See {@link MemberReport.Details#entryEpoch}. */
+  public long getEntryEpoch() {
+    return entryEpoch;
   }
 
   @Override
@@ -127,11 +126,11 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
     epochStartNanos = clock.getNanos();
     if (state != null) {
       leavingNodes.addRemovedNodes(
-          state.membership(), start.state().membership(), epochBoundarySlot, epochStartNanos);
+          state.membership(), start.state().membership(), epochStartNanos);
     } else if (start.state().membership().learners().contains(self)) {
-      entrySlot = epochBoundarySlot;
+      entryEpoch = start.state().getEpoch();
       leavingNodes.addEarlierLeavers(
-          start.state().membership(), epochBoundarySlot, epochStartNanos);
+          start.state().membership(), epochStartNanos);
     }
     searchTimer.scheduleIfIdle(TIMING.toleratedPauseNanos());
   }
@@ -179,7 +178,7 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   }
 
   private void pollLeavingNodes() {
-    leavingNodes.removeSettledNodes(stableSlot.getAsLong());
+    leavingNodes.removeSettledNodes(settledEpoch.getAsLong());
     if (!isPolling && isLeadingDelegate()) {
       leavingNodes.restartTimeouts(clock.getNanos());
     }
@@ -244,8 +243,8 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   private void answerQuery(Peer source, RemovalMessage.Query query, GroupState current) {
     RemovalMessage.Query own = createQuery(current);
     if (query.generation() == own.generation()) {
-      leavingNodes.recordAnswer(query.nodeId(), clock.getNanos());
-      leavingNodes.recordAnswer(source.id(), clock.getNanos());
+      leavingNodes.recordAnswer(query.nodeId(), query.epoch(), clock.getNanos());
+      leavingNodes.recordAnswer(source.id(), query.epoch(), clock.getNanos());
     }
     List<Removal> removals = current.membership().listRemovals(query.memberIds());
     ArchivePosition durablePosition = node.getDurabilityGate().getPosition();

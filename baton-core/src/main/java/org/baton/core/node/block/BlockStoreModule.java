@@ -74,6 +74,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final CompressionPolicy runCompression;
   private final LaneAnnouncer announcer;
   private final BlockRepair repair;
+  private final RepairTail tail;
   private final TransitTracker transit;
   private final Links links;
   private final Timer retryTimer;
@@ -121,6 +122,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
             (source, cut) -> demand(cut, source.id()));
     this.announcer = new LaneAnnouncer(context, self.id(), announcements, writer.getPacer());
     this.repair = new BlockRepair(context, this::onRepairRequest, this::pollFrameInTransit);
+    this.tail = new RepairTail(() -> Math.min(local.platform().getRepairTailBytes(), local.config().retentionBytes() / 8));
     this.transit = new TransitTracker(context, channel);
     this.links = context.require(Links.SERVICE);
     this.retryTimer = new Timer(context, this::retryRefusedBlocks);
@@ -264,7 +266,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   @Override
   public void markStable(BlockId id, long slotIndex) {
     Lane lane = requireNonNull(lanes.get(id.writerId()));
-    Block block = lane.removeBlock(id.sequence());
+    Lane.Entry entry = lane.removeEntry(id.sequence());
+    // The node's log may reuse the record of a predecessor's block from now on.
+    Block block = entry.block.copyIfView(allocator);
+    entry.block = block;
+    tail.addBlock(slotIndex, entry);
     stableBlocks.add(new StableBlock(slotIndex, block));
     stableBytes += block.getByteCount();
     if (lane.isClosedAndEmpty()) {
@@ -420,9 +426,31 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     return findBlock(id);
   }
 
-  /** Fills a new store with a predecessor's blocks, and continues this node's lane after them. */
+  public RepairTail getTail() {
+    return tail;
+  }
+
+  /** Returns the blocks that are not stable. */
+  public List<BlockId> listBlockIds() {
+    return lanes.values().stream().flatMap(Lane::streamBlockIds).toList();
+  }
+
+  /** Adds {@code blocks} to the node's log, if it has space. The caller still owns them. */
+  public boolean tryLogBlocks(List<Block> blocks) {
+    return blockLog.tryAddBlocks(blocks);
+  }
+
+  /**
+   * Counts the blocks up to {@code lanePositions} as ordered, whether or not they have arrived. Then
+   * stores {@code blocks}, and continues this node's lane after them.
+   */
   public void restore(Roster roster, Map<Long, Long> lanePositions, List<Block> blocks) {
     enterEpoch(roster, lanePositions);
+    for (Peer voter : roster.getVoters()) {
+      var last = new BlockId(voter.id(), lanePositions.getOrDefault(voter.id(), 0L));
+      markOrdered(new Cut(List.of(last)));
+      watchGap(requireNonNull(lanes.get(voter.id())), 0);
+    }
     for (Block block : blocks) {
       // Every block of a former voter counts as ordered.
       Lane lane =
@@ -446,6 +474,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public void close() {
     writer.close();
     releaseStableBlocks(Long.MAX_VALUE);
+    tail.restartAt(0);
     List.copyOf(lanes.values()).forEach(lane -> closeLane(lane, 0));
   }
 
@@ -540,7 +569,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   private void onRepairRequest(Peer source, BlockRepair.Request request) {
     for (long sequence : request.sequences()) {
-      Lane.Entry entry = findEntry(new BlockId(request.writerId(), sequence));
+      var id = new BlockId(request.writerId(), sequence);
+      Lane.Entry entry = findBlock(id) != null ? findEntry(id) : tail.findEntry(id);
       if (entry != null
           && !entry.copies.mayBeInTransit(
               source,

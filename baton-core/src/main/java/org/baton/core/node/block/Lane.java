@@ -1,5 +1,7 @@
 package org.baton.core.node.block;
 
+import org.baton.spi.service.BlockId;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.LongObjectHashMap;
@@ -111,10 +113,14 @@ final class Lane implements RepairableLane {
     receivedPosition = Math.max(receivedPosition, sequence);
     learn(sequence);
     long previousPosition = heldPosition;
+    extendHeldPrefix();
+    return heldPosition > previousPosition;
+  }
+
+  private void extendHeldPrefix() {
     while (entries.containsKey(heldPosition + 1)) {
       heldPosition++;
     }
-    return heldPosition > previousPosition;
   }
 
   /** Adds the held blocks up to {@code lastSequence} that are not logged to {@code blocks}. */
@@ -138,19 +144,29 @@ final class Lane implements RepairableLane {
     }
   }
 
+  /** The missing blocks up to {@code sequence}, if any, are skipped. */
   void markOrdered(long sequence) {
     orderedPosition = Math.max(orderedPosition, sequence);
     markLogged(sequence);
+    if (heldPosition < sequence) {
+      heldPosition = sequence;
+      extendHeldPrefix();
+      learn(sequence);
+    }
+  }
+
+  Stream<BlockId> streamBlockIds() {
+    return entries.values().stream().map(entry -> entry.block.getId());
   }
 
   /** Removes a block, which the caller then owns. */
-  Block removeBlock(long sequence) {
-    return requireNonNull(entries.remove(sequence)).block;
+  Entry removeEntry(long sequence) {
+    return requireNonNull(entries.remove(sequence));
   }
 
   /** Frees a block, and returns its size. */
   private int release(long sequence) {
-    Block block = removeBlock(sequence);
+    Block block = removeEntry(sequence).block;
     int byteCount = block.getByteCount();
     block.release();
     return byteCount;

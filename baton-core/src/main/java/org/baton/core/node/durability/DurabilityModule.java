@@ -54,11 +54,12 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
         position, archivedPosition, durableEpoch, List.copyOf(heldSlots), reports.save());
   }
 
-  /** Called before the first notification of the {@link Group}. */
+  /** Called before the {@link Group} notifies of {@code savedState}. */
   public void restore(SavedDurability saved, GroupState savedState) {
     state = savedState;
     position = saved.position();
     archivedPosition = saved.archivedPosition();
+    heldSlots.clear();
     heldSlots.addAll(saved.heldSlots());
     reports.restore(saved.reports());
     durableEpoch = saved.durableEpoch();

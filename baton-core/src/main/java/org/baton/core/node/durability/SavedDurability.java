@@ -12,6 +12,14 @@ public record SavedDurability(
     List<HeldSlot> heldSlots,
     Reports reports) {
 
+  /** Returns the last executed slot that the archives store. */
+  public long getLastArchivedSlot() {
+    return heldSlots.stream()
+        .filter(HeldSlot::isArchived)
+        .mapToLong(slot -> slot.position().slotIndex())
+        .reduce(archivedPosition.slotIndex(), Math::max);
+  }
+
   /** An executed slot that is not durable yet. */
   public record HeldSlot(ArchivePosition position, boolean isArchived, boolean needsSync) {}
 

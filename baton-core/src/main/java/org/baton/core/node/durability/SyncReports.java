@@ -75,6 +75,7 @@ final class SyncReports {
 
   /** {@link #update} must follow. */
   void restore(SavedDurability.Reports saved) {
+    progressById.clear();
     for (SavedDurability.Report it : saved.reports()) {
       Progress progress = new Progress(it.report().memberId(), it.waitingSince());
       progress.report = it.report();

@@ -124,9 +124,11 @@ final class DeliveryFilter {
     return new SavedExecution.Filter(orderedIndex, lastSequences, openBlocks);
   }
 
-  /** Initializes a new filter from the result of {@link #save} for the same {@code voters}. */
+  /** Replaces the state with the result of {@link #save} for the same {@code voters}. */
   void restore(SavedExecution.Filter saved, List<Peer> voters, Function<BlockId, Block> blocks) {
     orderedIndex = saved.orderedIndex();
+    senders.clear();
+    partlyOrderedBlocks.clear();
     for (int rank = 0; rank < voters.size(); rank++) {
       Peer voter = voters.get(rank);
       senders.put(voter.id(), new Sender(voter, saved.lastSequences().get(rank)));

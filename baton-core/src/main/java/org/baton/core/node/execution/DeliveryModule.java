@@ -1,5 +1,9 @@
 package org.baton.core.node.execution;
 
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.stack.TurnBudget;
+import org.baton.spi.service.Timer;
+import org.baton.spi.service.Round;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -64,13 +68,16 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private final Lanes lanes;
   private final Events events;
   private final DeliveryFilter filter;
+  private final TurnBudget budget;
+  private final Timer executionTimer;
   private final Map<Long, Long> lanePositions = new HashMap<>();
   private final ArrayDeque<ResolvedBlock> resolvedBlocks = new ArrayDeque<>();
   private @Nullable Current current;
   private Optional<EpochStart.RestartNotice> restartNotice = Optional.empty();
-  private long entryEpoch;
+  private Round executedRound = Round.firstOf(0);
   private long executedSlot;
   private long stableSlot;
+ private long settledEpoch;
   private boolean isMemoryLimited;
 
   /**
@@ -89,6 +96,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
     this.lanes = context.require(Lanes.SERVICE);
     this.events = context.getNotifier(Group.SERVICE);
     this.filter = new DeliveryFilter(id -> resolvedBlocks.add(new ResolvedBlock(executedSlot, id)));
+    this.budget = local.turnBudget();
+    this.executionTimer = new Timer(context, this::executeDecidedSlots);
     context.subscribe(GroupLog.SERVICE, this::executeDecidedSlots);
     context.provide(Group.SERVICE, this);
   }
@@ -98,7 +107,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     if (current == null) {
       executedSlot = start.slotIndex();
       stableSlot = executedSlot;
-      entryEpoch = start.state().getEpoch();
+      executedRound = start.slotRound();
       restartNotice = start.restartNotice();
       stream.publish(new StreamRecord.Entered(start));
       enterEpoch(start);
@@ -145,9 +154,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
     return isMemoryLimited;
   }
 
-  @Override
-  public long getEntryEpoch() {
-    return entryEpoch;
+  /** Tells whether this node has entered the group, and has not executed its removal. */
+  public boolean isInGroup() {
+    return current != null && finalState == null;
   }
 
   public long getPublishedSlot() {
@@ -162,30 +171,37 @@ public final class DeliveryModule implements ProtocolModule, Group {
   public SavedState saveState() {
     Current saved = requireNonNull(current);
     return new SavedState(
-        entryEpoch,
         saved.epochStart(),
         saved.state(),
         restartNotice,
         Optional.ofNullable(finalState));
   }
 
+  /** Returns the highest {@link Command.Checkpoint#settledEpoch}. */
+  public long getSettledEpoch() {
+    return settledEpoch;
+  }
+
   public SavedExecution saveExecution() {
     List<Peer> voters = requireNonNull(current).state().membership().voters();
     return new SavedExecution(
-        executedSlot, stableSlot, new HashMap<>(lanePositions), filter.save(voters));
+        new Position(executedRound, executedSlot), settledEpoch, new HashMap<>(lanePositions), filter.save(voters));
   }
 
   /**
-   * Continues after a predecessor's last executed slot, instead of {@link #enter}.
+   * Continues after a slot that a predecessor or another node has executed.
    *
-   * @param blockIds the blocks that the store has restored
+   * @param blockIds the blocks in the store that are not stable
    */
   public void restore(
       SavedState saved, SavedExecution execution, Roster roster, List<BlockId> blockIds) {
-    executedSlot = execution.executedSlot();
-    stableSlot = execution.stableSlot();
+    executedSlot = execution.position().index();
+    executedRound = execution.position().round();
+    settledEpoch = execution.settledEpoch();
+ resolvedBlocks.clear();
+    lanePositions.clear();
     lanePositions.putAll(execution.lanePositions());
-    entryEpoch = saved.entryEpoch();
+    
     restartNotice = saved.restartNotice();
     finalState = saved.finalState().orElse(null);
     filter.restore(execution.filter(), saved.state().membership().voters(), lanes::getBlock);
@@ -197,41 +213,45 @@ public final class DeliveryModule implements ProtocolModule, Group {
         resolvedBlocks.add(new ResolvedBlock(executedSlot, id));
       }
     }
-    events.onEpoch(saved.epochStart());
+    boolean isSkip = current != null;
+    if (current == null || current.state().getEpoch() != saved.state().getEpoch()) {
+      events.onEpoch(saved.epochStart());
+    }
     publish(new Current(saved.epochStart(), saved.state(), roster));
+    if (isSkip) {
+      events.onSkipped();
+    }
     if (finalState != null) {
       // The predecessor has published the contents of the final slot.
-      long lastIndex = filter.getOrderedIndex();
-      events.onRemoved(
-          finalState,
-          new ExecutedSlot(
-              executedSlot,
-              lastIndex + 1,
-              lastIndex,
-              List.of(),
-              List.of(),
-              List.of(),
-              List.of(),
-              false));
+      skipToRemoval(finalState);
     }
+  }
+
+  /** Executes no further slot, because {@code state} has removed this node. */
+  public void skipToRemoval(GroupState state) {
+    finalState = state;
+    events.onRemoved(state, ExecutedSlot.createEmpty(executedSlot, filter.getOrderedIndex()));
   }
 
   private void executeDecidedSlots() {
 
-    while (finalState == null && current != null) {
+    while (finalState == null && current != null && !executionTimer.isScheduled()) {
       Slot slot = log.findExecutableSlot(executedSlot + 1).orElse(null);
       // The slots that follow the end of an epoch are void, even if they were decided.
       if (slot == null || slot.round().epoch() != current.state().getEpoch()) {
         break;
       }
       execute(slot, current);
+      if (budget.isExhausted() && log.findExecutableSlot(executedSlot + 1).isPresent()) {
+        executionTimer.schedule(0);
+      }
     }
-
-    releaseBlocks(stableSlot);
+    lanes.releaseStableBlocks(members.getReleasedSlot());
   }
 
   private void execute(Slot slot, Current before) {
     executedSlot = slot.index();
+    executedRound = slot.round();
     isMemoryLimited = slot.runs().isMemoryLimited();
     long firstIndex = filter.getOrderedIndex() + 1;
     boolean startsEpoch = slot.index() == before.epochStart().slotIndex() + 1;
@@ -337,9 +357,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private List<SlotEvent> applyCommands(Slot slot, Current before) {
     for (Command command : slot.commands()) {
       if (command instanceof Command.Checkpoint checkpoint) {
-        stableSlot = Math.max(stableSlot, checkpoint.stableSlot());
-        log.discardBefore(stableSlot);
-        events.onCheckpoint(checkpoint);
+        
+        settledEpoch = Math.max(settledEpoch, checkpoint.settledEpoch());
+ events.onCheckpoint(checkpoint);
       }
     }
     Transition transition =
@@ -423,14 +443,13 @@ public final class DeliveryModule implements ProtocolModule, Group {
     events.onState(next.state(), next.roster());
   }
 
-  /** Every node has executed the slots up to {@code slotIndex}. */
+  /** Only repairs need the slots up to {@code slotIndex}, which the node's stream must have. */
   public void releaseBlocks(long slotIndex) {
-    long lastSlot = Math.min(slotIndex, publishedSlot);
-    while (!resolvedBlocks.isEmpty() && resolvedBlocks.element().slotIndex() <= lastSlot) {
+    stableSlot = slotIndex;
+    while (!resolvedBlocks.isEmpty() && resolvedBlocks.element().slotIndex() <= slotIndex) {
       ResolvedBlock block = resolvedBlocks.remove();
       lanes.markStable(block.id(), block.slotIndex());
     }
-    lanes.releaseStableBlocks(members.getReleasedSlot());
   }
 
   /** Returns the retained blocks to which no future record of the node's stream refers. */

@@ -196,6 +196,13 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     resendAfterLoss(_ -> true);
   }
 
+  /** A skipped slot may have dropped runs, or recorded the takeover of their writer. */
+  @Override
+  public void onSkipped() {
+    removeOrderedBatches();
+    resendAfterLoss(_ -> true);
+  }
+
   @Override
   public void onExecuted(ExecutedSlot slot) {
     recordStall();

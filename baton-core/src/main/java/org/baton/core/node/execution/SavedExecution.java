@@ -1,5 +1,6 @@
 package org.baton.core.node.execution;
 
+import org.baton.core.slot.Position;
 import java.util.List;
 import java.util.Map;
 import org.baton.spi.service.BlockId;
@@ -7,10 +8,11 @@ import org.baton.spi.service.BlockId;
 /**
  * The part of a node's execution state that changes with each slot.
  *
+ * @param position the last executed slot
  * @param lanePositions the last cut block of each lane, by node id
  */
 public record SavedExecution(
-    long executedSlot, long stableSlot, Map<Long, Long> lanePositions, Filter filter) {
+    Position position, long settledEpoch, Map<Long, Long> lanePositions, Filter filter) {
 
   /**
    * The state of the {@link DeliveryFilter}.

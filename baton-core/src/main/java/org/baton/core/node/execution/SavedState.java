@@ -10,7 +10,7 @@ import org.baton.core.state.GroupState;
  * @param finalState the state that has removed the node
  */
 public record SavedState(
-    long entryEpoch,
+    
     EpochStart epochStart,
     GroupState state,
     Optional<EpochStart.RestartNotice> restartNotice,

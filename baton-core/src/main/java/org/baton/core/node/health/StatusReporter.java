@@ -153,7 +153,7 @@ final class StatusReporter implements FailureDetector.Events {
     Lanes.Statistics statistics = lanes.getStatistics();
     multicastGauge.update();
     return new Status(
-        group.getEntryEpoch(),
+        group.getStableSlot(),
         epoch,
         log.getProgress().promisedRound(),
         group.getExecutedSlot(),

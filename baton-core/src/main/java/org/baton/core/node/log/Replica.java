@@ -1,5 +1,6 @@
 package org.baton.core.node.log;
 
+import org.baton.core.slot.EpochStart;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.service.Lanes;
@@ -24,7 +25,10 @@ final class Replica {
   interface Observer {
     void onAppended(Slot slot);
 
-    void onHeld();
+    /** Returns false if this turn must hold no further slot. */
+    boolean mayHoldSlot();
+
+    void onHeld(Slot slot);
 
     /**
      * This node may vote for {@code slot}. Returns how many of its voters are known to be running;
@@ -78,7 +82,7 @@ final class Replica {
     return new SavedReplica(
         getPromisedRound(),
         firstProposerId,
-        log.getBase(),
+        log.getReleased(),
         executed,
         log.getDecidedIndex(),
         log.getLastIndex());
@@ -96,6 +100,23 @@ final class Replica {
         observer.onAppended(slot);
       }
     }
+  }
+
+  /**
+   * Continues after the decided slot {@code target}, which leaves the group in the epoch of {@code
+   * start}. A promise of that epoch stays.
+   */
+  void skipTo(Position target, EpochStart start, Roster newRoster) {
+    log.skipTo(target);
+    if (start.state().getEpoch() > epoch) {
+      enterEpoch(start.state().getEpoch(), target, start.state().createRoster(self));
+    }
+    markExecuted(target, newRoster);
+    promise(target.round());
+    if (target.index() > highestDecision.index()) {
+      highestDecision = target;
+    }
+    lastProgressNanos = clock.getNanos();
   }
 
   void markExecuted(Position position, Roster newRoster) {
@@ -218,8 +239,9 @@ final class Replica {
 
   /** Votes for the last slot whose blocks are all held, if it belongs to the promised round. */
   void vote() {
-    if (log.advanceHeld(lanes::tryHold)) {
-      observer.onHeld();
+    Slot slot;
+    while (observer.mayHoldSlot() && (slot = log.holdNextSlot(lanes::tryHold)) != null) {
+      observer.onHeld(slot);
     }
     Position held = log.getHeld();
     if (roster.getWeight(self) > 0

@@ -1,5 +1,8 @@
 package org.baton.core.node.log;
 
+import org.baton.core.stack.TurnBudget;
+import org.baton.spi.service.Timer;
+import org.baton.core.slot.EpochStart;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -37,6 +40,9 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   private static final int MAX_DEFERRED_MESSAGES = 1024;
   private static final int MAX_SUBMIT_HOPS = 2;
 
+  /** Holding decompresses blocks into the node's log. A backlog continues in the next turn. */
+  private static final long MAX_HELD_BYTES_PER_TURN = 4 << 20;
+
   private record Deferred(Peer source, LogMessage message) {}
 
   private final Peer self;
@@ -53,9 +59,12 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   private final Election election;
   private final LogRepair repair;
   private final SlotReceiver receiver;
+  private final TurnBudget budget;
+  private final Timer holdTimer;
   private final ArrayDeque<Deferred> futureMessages = new ArrayDeque<>();
   private final Map<Long, Long> sentDecisions = new HashMap<>();
   private @Nullable Replica replica;
+  private long turnHeldBytes;
 
   public ReplicatedLog(ModuleContext context, LocalMember local) {
     this.self = local.self();
@@ -77,6 +86,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
         new SlotReceiver(
             exchangeEvents, this::getReplica, election, repair, repair::expectDecision);
     this.members = context.require(NodeMembers.SERVICE);
+    this.budget = local.turnBudget();
+    this.holdTimer = new Timer(context, this::onBlocksHeld);
     context.subscribe(NodeMembers.SERVICE, new MemberEvents());
     context.subscribe(Lanes.SERVICE, this::onBlocksHeld);
     context.provide(SlotExchange.SERVICE, this);
@@ -156,18 +167,19 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     } else {
       replica.enterEpoch(epoch, boundary, roster);
     }
+    resetExchange(roster);
+
+    handleDeferredMessages();
+    gate.update(replica);
+    repair.continueCatchUp();
+  }
+
+  private void resetExchange(Roster roster) {
     receiver.discardEarlyPushes();
     sentDecisions.clear();
     exchangeEvents.onRoundOpened();
     election.enterEpoch(roster);
     repair.updateRoster(roster);
-
-    for (int remaining = futureMessages.size(); remaining > 0; remaining--) {
-      Deferred deferred = futureMessages.remove();
-      onMessage(deferred.source(), deferred.message());
-    }
-    gate.update(replica);
-    repair.continueCatchUp();
   }
 
   @Override
@@ -180,8 +192,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   }
 
   @Override
-  public void discardBefore(long slotIndex) {
-    getReplica().getLog().discardBefore(Math.min(slotIndex, getReplica().getExecutedIndex()));
+  public long getStableSlot() {
+    return getReplica().getLog().getStableIndex();
   }
 
   @Override
@@ -256,17 +268,35 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
                 getHeldIndex() + 1, clock.getNanos() - TimingConfig.DEFAULT.getGracePeriodNanos()));
   }
 
-  /** Returns the stable slot of the last decided checkpoint that is not executed, or 0. */
-  public long findPendingStableSlot() {
+  /** Tells whether this node has yet to execute a stable slot, or to receive a decided one. */
+  public boolean isBehind() {
+    return getStableSlot() > getReplica().getExecutedIndex() || getReplica().isBehindDecision();
+  }
+
+  public void beginTurn() {
+    turnHeldBytes = 0;
+  }
+
+  /** See {@link SlotLog#release}. */
+  public void releaseSlots(long slotIndex, long tailStartSlot) {
+    getReplica().getLog().release(slotIndex, tailStartSlot);
+  }
+
+  /** Returns the size in a node's log of the blocks that the slots between two indexes cut. */
+  public long countSharedBytes(long afterIndex, long lastIndex) {
     SlotLog log = getReplica().getLog();
-    for (long index = log.getDecidedIndex(); index > getReplica().getExecutedIndex(); index--) {
-      for (Command command : requireNonNull(log.find(index)).commands()) {
-        if (command instanceof Command.Checkpoint checkpoint) {
-          return checkpoint.stableSlot();
-        }
-      }
+    return log.getTotalBytes(lastIndex) - log.getTotalBytes(afterIndex);
+  }
+
+  /** See {@link Replica#skipTo}. {@link #resume} follows once all modules know the state. */
+  public void skipTo(Position target, EpochStart start, Roster roster) {
+    long previousEpoch = getReplica().getEpoch();
+    getReplica().skipTo(target, start, roster);
+    if (getReplica().getEpoch() > previousEpoch) {
+      resetExchange(roster);
+    } else {
+      repair.updateRoster(roster);
     }
-    return 0;
   }
 
   public SavedReplica saveReplica() {
@@ -289,6 +319,9 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
 
   /** Repeats the last proposal or vote, which may not have been sent, and pulls what was missed. */
   public void resume() {
+    handleDeferredMessages();
+    receiver.mergeEarlyPushes();
+    logEvents.onExecutable();
     Replica state = getReplica();
     Peer proposer = state.getExpectedProposer();
     if (getLastIndex() > getDecidedIndex()) {
@@ -335,6 +368,13 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
         && isOwnerLink
         && state.getLog().getHeldIndex() < getLastIndex()) {
       lanes.requestOverdueBlocks(source);
+    }
+  }
+
+  private void handleDeferredMessages() {
+    for (int remaining = futureMessages.size(); remaining > 0; remaining--) {
+      Deferred deferred = futureMessages.remove();
+      onMessage(deferred.source(), deferred.message());
     }
   }
 
@@ -454,8 +494,18 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     }
 
     @Override
-    public void onHeld() {
-      if (getDecidedIndex() > getReplica().getExecutedIndex()) {
+    public boolean mayHoldSlot() {
+      return !holdTimer.isScheduled();
+    }
+
+    @Override
+    public void onHeld(Slot slot) {
+      turnHeldBytes += slot.runs().sharedByteCount();
+      if (slot.index() < getLastIndex()
+          && (turnHeldBytes >= MAX_HELD_BYTES_PER_TURN || budget.isExhausted())) {
+        holdTimer.schedule(0);
+      }
+      if (slot.index() <= getDecidedIndex()) {
         logEvents.onExecutable();
       }
     }

@@ -48,12 +48,18 @@ final class SlotLog {
   private long decidedIndex;
   private long savedIndex;
 
+  /** A successor needs only the slots after this one. */
+  private long releasedIndex;
+
+  private long stableIndex;
+
   /** Creates a log whose slots up to {@code base} are executed and forgotten. */
   SlotLog(Position base) {
     this.base = base;
     lastIndex = base.index();
     heldIndex = lastIndex;
     decidedIndex = lastIndex;
+    releasedIndex = lastIndex;
   }
 
   /** Fills an empty log. The blocks of the executed slots may have been freed. */
@@ -67,15 +73,21 @@ final class SlotLog {
   /** Returns the slots that were appended since the last call, or all if {@code includesSaved}. */
   List<Slot> takeUnsavedSlots(boolean includesSaved) {
     List<Slot> slots = new ArrayList<>();
-    savedIndex = includesSaved ? base.index() : Math.max(savedIndex, base.index());
+    savedIndex = includesSaved ? releasedIndex : Math.max(savedIndex, releasedIndex);
     while (savedIndex < lastIndex) {
       slots.add(requireNonNull(find(++savedIndex)));
     }
     return slots;
   }
 
-  Position getBase() {
-    return base;
+  /** Returns the last slot that a successor does not need. */
+  Position getReleased() {
+    return getPosition(releasedIndex);
+  }
+
+  /** Returns the highest stable slot in any checkpoint. That holds whether or not it is decided. */
+  long getStableIndex() {
+    return stableIndex;
   }
 
   long getLastIndex() {
@@ -160,6 +172,11 @@ final class SlotLog {
     for (BlockId last : slot.getCut().lastBlocks()) {
       cutPositions.merge(last.writerId(), last.sequence(), Math::max);
     }
+    for (Command command : slot.commands()) {
+      if (command instanceof Command.Checkpoint checkpoint) {
+        stableIndex = Math.max(stableIndex, checkpoint.stableSlot());
+      }
+    }
   }
 
   void truncateAfter(long index) {
@@ -172,20 +189,40 @@ final class SlotLog {
     cutPositions.clear();
   }
 
-  void discardBefore(long index) {
-    while (base.index() + 1 < Math.min(index, decidedIndex)) {
+  /** Keeps the executed slots up to {@code index} only for repairs, and only after {@code tailIndex}. */
+  void release(long index, long tailIndex) {
+    releasedIndex = index;
+    while (base.index() < tailIndex) {
       baseTotalBytes = getTotalBytes(base.index() + 1);
       base = requireNonNull(entries.remove(base.index() + 1)).slot.getPosition();
     }
   }
 
-  /** Advances the held index over slots whose cut is held, and tells whether it moved. */
-  boolean advanceHeld(Predicate<Cut> isHeld) {
-    long previousIndex = heldIndex;
-    while (heldIndex < lastIndex && isHeld.test(requireNonNull(find(heldIndex + 1)).getCut())) {
-      heldIndex++;
+  /**
+   * Forgets the slots up to the decided slot {@code target}. Keeps the later ones if they follow it,
+   * because this member may have voted for them.
+   */
+  void skipTo(Position target) {
+    if (contains(target)) {
+      release(target.index(), target.index());
+    } else {
+      truncateAfter(base.index());
+      base = target;
+      lastIndex = target.index();
+      releasedIndex = lastIndex;
     }
-    return heldIndex > previousIndex;
+    heldIndex = Math.max(heldIndex, target.index());
+    decidedIndex = Math.max(decidedIndex, target.index());
+  }
+
+  /** Advances the held index over the next slot if its cut is held, and returns that slot. */
+  @Nullable Slot holdNextSlot(Predicate<Cut> isHeld) {
+    Slot next = find(heldIndex + 1);
+    if (next == null || !isHeld.test(next.getCut())) {
+      return null;
+    }
+    heldIndex++;
+    return next;
   }
 
   /** Applies as much of a decision as this log shares with it, and tells whether any was new. */

@@ -69,7 +69,7 @@ final class SlotReceiver {
     return true;
   }
 
-  private void mergeEarlyPushes() {
+  void mergeEarlyPushes() {
     Iterator<EarlyPush> pushes = earlyPushes.values().iterator();
     while (pushes.hasNext()) {
       EarlyPush early = pushes.next();

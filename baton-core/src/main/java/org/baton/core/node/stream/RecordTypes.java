@@ -28,11 +28,16 @@ public final class RecordTypes {
   /** The stable slot, for as long as a member may retain unloaded blocks. */
   public static final int STABLE_SLOT = 10;
 
+  /** A notice that changes the state. */
+  public static final int SKIPPED = 11;
+
   // What a successor needs. See TakeoverLog.
   public static final int SLOT = 16;
   public static final int REPLICA = 17;
   public static final int STATE = 18;
   public static final int RESULTS = 19;
+  public static final int STABLE_STATE = 20;
+  public static final int STABLE_RESULTS = 21;
 
   /** Has no content. It fills a chunk. */
   static final int PADDING = 8;
@@ -40,6 +45,6 @@ public final class RecordTypes {
   private RecordTypes() {}
 
   public static boolean isStream(int type) {
-    return type >= EXECUTED && type <= STABLE_SLOT && type != PADDING;
+    return type >= EXECUTED && type <= SKIPPED && type != PADDING;
   }
 }

@@ -90,6 +90,10 @@ final class StreamEncoder {
               RecordTypes.DURABLE,
               2 * Long.BYTES,
               body -> body.putLong(slotIndex).putLong(snapshotTurnId));
+      case StreamRecord.Skipped gap -> {
+        previousState = Optional.of(gap.state());
+        writer.append(RecordTypes.SKIPPED, NOTICE_CODEC.encode(gap));
+      }
       case StreamRecord.Notice notice ->
           writer.append(RecordTypes.NOTICE, NOTICE_CODEC.encode(notice));
     }

@@ -117,7 +117,7 @@ final class RunningModules {
         .toList();
   }
 
-  /** Removes the replaced instances that every member has left behind. */
+  /** Removes the replaced instances that half of the members have left behind. */
   void retire(long stableSlot) {
     while (!retiring.isEmpty()
         && (retiring.element().slotIndex() < stableSlot

@@ -1,5 +1,8 @@
 package org.baton.core.node.takeover;
 
+import org.baton.core.node.skip.SkipModule;
+import org.baton.core.node.skip.ReplicatedModules;
+import org.baton.core.node.skip.NodeSnapshot;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps in the node's log what a successor needs to continue as the same participant: the promise,
- * the slots, the blocks, and the result of executing them.
+ * the stable snapshot, the slots and blocks after it, and the result of executing them.
  *
  * <p>A turn of the node side runs until the stack is idle. One commit then publishes its changes
  * together with its part of the stream, and only after that are its frames sent. A takeover
@@ -47,24 +50,20 @@ public final class TakeoverLog {
   private static final Codec<SavedReplica> REPLICA_CODEC = Codec.of(SavedReplica.class);
   private static final Codec<SavedState> STATE_CODEC = Codec.of(SavedState.class);
   private static final Codec<SavedResults> RESULTS_CODEC = Codec.of(SavedResults.class);
+  private static final Codec<NodeSnapshot.Results> STABLE_RESULTS_CODEC = Codec.of(NodeSnapshot.Results.class);
 
-  /** The modules whose state a takeover must preserve. */
-  public record Modules(
-      BlockStoreModule store,
-      ReplicatedLog log,
-      DeliveryModule delivery,
-      DurabilityModule durability,
-      LivenessModule liveness) {}
-
-  record SavedResults(
-      SavedExecution execution, SavedDurability durability, Map<Long, Long> silences) {}
+  record SavedResults(NodeSnapshot.Results results, Map<Long, Long> silences) {}
 
   private final NodeLog nodeLog;
   private final LogWriter writer;
-  private final Modules modules;
+  private final ReplicatedModules modules;
+ private final SkipModule snapshots;
+ private final LivenessModule liveness;
   private final SavedValue<SavedReplica> savedReplica;
   private final SavedValue<SavedState> savedState;
   private final SavedValue<SavedResults> savedResults;
+ private final SavedValue<SavedState> stableState;
+ private final SavedValue<NodeSnapshot.Results> stableResults;
 
   /** The last record of each slot index. */
   private final TreeMap<Long, Long> slotPositions = new TreeMap<>();
@@ -74,13 +73,17 @@ public final class TakeoverLog {
 
   private @Nullable SavedResults results;
 
-  public TakeoverLog(NodeLog nodeLog, Modules modules) {
-    this.nodeLog = nodeLog;
+  public TakeoverLog(NodeLog nodeLog, ReplicatedModules modules, SkipModule snapshots, LivenessModule liveness) {
+ this.snapshots = snapshots;
+ this.liveness = liveness;
+ this.nodeLog = nodeLog;
     this.writer = nodeLog.getWriter();
     this.modules = modules;
     savedReplica = new SavedValue<>(writer, RecordTypes.REPLICA, REPLICA_CODEC);
     savedState = new SavedValue<>(writer, RecordTypes.STATE, STATE_CODEC);
     savedResults = new SavedValue<>(writer, RecordTypes.RESULTS, RESULTS_CODEC);
+ stableState = new SavedValue<>(writer, RecordTypes.STABLE_STATE, STATE_CODEC);
+ stableResults = new SavedValue<>(writer, RecordTypes.STABLE_RESULTS, STABLE_RESULTS_CODEC);
   }
 
   /** Appends what has changed. Called when the stack is idle, and the log has all its blocks. */
@@ -93,13 +96,13 @@ public final class TakeoverLog {
     if (nodeLog.tryRelocateBlocks(modules.store())) {
       relocateSlots();
     }
-    Map<Long, Long> silences = modules.liveness().saveSilences();
+    Map<Long, Long> silences = liveness.saveSilences();
     if (results == null
         || !results.silences().equals(silences)
-        || results.execution().executedSlot() != modules.delivery().getExecutedSlot()) {
+        || results.results().execution().position().index() != modules.delivery().getExecutedSlot()) {
       results =
           new SavedResults(
-              modules.delivery().saveExecution(), modules.durability().save(), silences);
+              modules.saveResults(), silences);
     }
     long retainedPosition = nodeLog.getFloorPosition();
     if (!slotPositions.isEmpty()) {
@@ -109,6 +112,9 @@ public final class TakeoverLog {
     position =
         Math.min(position, savedState.save(modules.delivery().saveState(), retainedPosition));
     position = Math.min(position, savedResults.save(results, retainedPosition));
+    NodeSnapshot stable = snapshots.getStableSnapshot();
+    position = Math.min(position, stableState.save(stable.state(), retainedPosition));
+    position = Math.min(position, stableResults.save(stable.results(), retainedPosition));
     nodeLog.setRecoveryPosition(position);
     writer.setCheckpoint(position);
   }
@@ -119,14 +125,15 @@ public final class TakeoverLog {
     savedReplica.clear();
     savedState.clear();
     savedResults.clear();
+ stableState.clear();
+ stableResults.clear();
     nodeLog.setRecoveryPosition(Long.MAX_VALUE);
     writer.setCheckpoint(NodeMemory.NO_POSITION);
   }
 
   /**
    * Gives the new modules of {@code node} the state of its last commit. It copies only the blocks
-   * that this member will deliver, because those may outlive the term. The others wait for a
-   * lagging node, and may be gigabytes.
+   * that this member will deliver, because those may outlive the term. The log has only the slots after the stable snapshot, so no lag of another node lengthens this.
    */
   public void restoreModules(Peer node, ByteBufAllocator allocator) {
     Map<Integer, Long> lastPositions = new HashMap<>();
@@ -152,8 +159,8 @@ public final class TakeoverLog {
     results = savedResults.load(lastPositions);
     retainSlotsOf(replica);
     Roster roster = state.state().createRoster(node);
-    modules.liveness().restoreSilences(results.silences(), roster);
-    SavedExecution execution = results.execution();
+    liveness.restoreSilences(results.silences(), roster);
+    SavedExecution execution = results.results().execution();
     List<Block> blocks = new ArrayList<>(blocksById.values());
     blocks.replaceAll(
         block ->
@@ -163,16 +170,14 @@ public final class TakeoverLog {
     // A follower's copies can include unordered blocks, which lay between the unloaded ones.
     blocks.addAll(
         nodeLog.restoreUnloadedBlocks(
-            execution.executedSlot(),
+            execution.position().index(),
             id ->
                 !blocksById.containsKey(id)
                     && (execution.isResolved(id) || !roster.isVoter(id.writerId()))));
     blocks.sort(Comparator.comparingLong(block -> block.getId().sequence()));
-    modules.store().restore(roster, results.execution().lanePositions(), blocks);
-    modules.durability().restore(results.durability(), state.state());
-    modules
-        .delivery()
-        .restore(state, results.execution(), roster, blocks.stream().map(Block::getId).toList());
+    snapshots.setStableSnapshot(
+        new NodeSnapshot(stableState.load(lastPositions), stableResults.load(lastPositions)));
+    modules.restore(new NodeSnapshot(state, results.results()), roster, blocks);
     modules
         .log()
         .restore(replica, slotPositions.keySet().stream().map(slots::get).toList(), roster);

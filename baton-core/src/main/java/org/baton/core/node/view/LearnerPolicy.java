@@ -31,12 +31,12 @@ final class LearnerPolicy {
   private final Flow flow;
   private final Statuses statuses;
   private final PeerLiveness liveness;
-  private final LaggardPolicy laggardPolicy;
+  private final StableSlots stableSlots;
   private final Map<Long, Long> readySinceNanos = new HashMap<>();
   private final Map<Long, LearnerProgress> progressById = new HashMap<>();
 
-  LearnerPolicy(ModuleContext context, LaggardPolicy laggardPolicy) {
-    this.laggardPolicy = laggardPolicy;
+  LearnerPolicy(ModuleContext context, StableSlots stableSlots) {
+ this.stableSlots = stableSlots;
     this.clock = context.require(Clock.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
@@ -53,35 +53,17 @@ final class LearnerPolicy {
   }
 
   /**
-   * Keeps every voter able to catch up. A learner first waits for all voters to reach its
-   * admission, which keeps them independent of later removals.
+   * Each voter must have a snapshot to which a lagging node may skip. A new node has no earlier slot,
+   * so it first gives the others the time of a tolerated pause to reach its admission.
    */
   List<Long> selectPromotions(Membership membership, Set<Long> removedIds) {
-    List<ObservedMember> learners = listReadyLearners(membership, removedIds);
-    CatchUpSources sources =
-        learners.isEmpty() ? null : laggardPolicy.findSources(membership, removedIds).orElse(null);
-    if (sources == null) {
-      return List.of();
-    }
-    List<Long> promotedIds = new ArrayList<>();
-    for (ObservedMember learner : learners) {
-      CatchUpSources next =
-          sources.withVoter(
-              CatchUpSources.Voter.of(learner.report().memberId(), learner.nodeStatus()));
-      if (next.listLaggards().isEmpty()
-          || (getReadyNanos(learner) > TIMING.getProbationNanos()
-              && next.hasSourceInEveryMajority())) {
-        promotedIds.add(learner.report().memberId());
-        sources = next;
-      }
-    }
-    return promotedIds;
-  }
-
-  /** Returns the learners that have waited so long that a laggard is evicted for them. */
-  List<Long> listOverdueIds(Membership membership) {
-    return listReadyLearners(membership, Set.of()).stream()
-        .filter(learner -> getReadyNanos(learner) > TIMING.getProgressTimeoutNanos())
+    return listReadyLearners(membership, removedIds).stream()
+        .filter(
+            learner ->
+                learner.nodeStatus().stableSlot()
+                    <= (getReadyNanos(learner) > TIMING.getProbationNanos()
+                        ? stableSlots.computeStableSlot(membership)
+                        : stableSlots.findMinExecutedSlot(membership, removedIds)))
         .map(learner -> learner.report().memberId())
         .toList();
   }

@@ -41,7 +41,7 @@ final class ViewChanger {
   private final ArchivePolicy policy;
   private final DiskQuorums disks;
   private final ForcedMemberLoad forcedMemberLoad;
-  private final LaggardPolicy laggardPolicy;
+  
   private final RepeatedCommand viewCommand;
   private final RepeatedCommand nomination;
   private long durableEpoch;
@@ -50,8 +50,7 @@ final class ViewChanger {
   private long seenRevision;
   private long warnedEpoch;
 
-  ViewChanger(ModuleContext context, LaggardPolicy laggardPolicy) {
-    this.laggardPolicy = laggardPolicy;
+  ViewChanger(ModuleContext context) {
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.policy = new ArchivePolicy(context);
@@ -111,7 +110,7 @@ final class ViewChanger {
             canAdmit(durability, required.epoch()) ? required.admitted() : List.of(),
             listPromotableIds(required, membership),
             required.removals());
-    change = preserveSources(separatePromotions(change, durability, membership), membership);
+    change = separatePromotions(change, durability, membership);
     List<Long> nomineeIds = selectNominees(change, durability, membership);
     submitNomination(nomineeIds, durability, membership);
     if (!durability.established()) {
@@ -137,7 +136,7 @@ final class ViewChanger {
               change,
               _ -> !awaitsSecondCopy,
               removal -> !removal.voluntary() || !currentIds.contains(removal.memberId()));
-      change = preserveSources(change, membership);
+      
       archiveIds =
           policy.isDeliveryBlocked(durability, membership, change.listRemovedIds())
                   && !awaitsSecondCopy
@@ -222,17 +221,6 @@ final class ViewChanger {
         : restrict(change, _ -> false, _ -> true);
   }
 
-  /** A part of the required change may leave too few sources, but its evictions alone never do. */
-  private Command.ChangeView preserveSources(Command.ChangeView change, Membership membership) {
-    return keepsSources(change, membership)
-        ? change
-        : restrict(change, _ -> false, it -> !it.voluntary());
-  }
-
-  private boolean keepsSources(Command.ChangeView change, Membership membership) {
-    return laggardPolicy.keepsSources(membership, change.promoted(), change.listRemovedIds());
-  }
-
   /** Learners archive only if delivery would otherwise wait, and with it their state transfer. */
   private List<Long> selectNominees(
       Command.ChangeView change, Durability durability, Membership membership) {
@@ -309,7 +297,7 @@ final class ViewChanger {
               change, preparedIds::contains, removal -> !preparedIds.contains(removal.memberId()));
       if (listVotersAfter(preparedChange, membership).equals(preparedIds)
           && liveness.hasMajorityWithout(preparedChange.listRemovedIds())
-          && ((disks.canRecord(preparedIds) && keepsSources(preparedChange, membership))
+          && (disks.canRecord(preparedIds)
               || preparedChange.equals(change))) {
         return planCommit(preparedChange, prepared, durability, membership);
       }

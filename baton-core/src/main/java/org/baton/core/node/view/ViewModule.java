@@ -27,7 +27,8 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   private final Clock clock;
   private final GroupLog log;
   private final PeerLiveness liveness;
-  private final Statuses statuses;
+  private final NodeMembers ownMembers;
+ private final StableSlots stableSlots;
   private final PendingJoiners joiners;
   private final OperatorEviction operatorEviction;
   private final ViewPlanner planner;
@@ -40,10 +41,11 @@ public final class ViewModule implements ProtocolModule, Group.Events {
     this.clock = context.require(Clock.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
-    this.statuses = context.require(Statuses.SERVICE);
+    this.ownMembers = context.require(NodeMembers.SERVICE);
+ this.stableSlots = new StableSlots(context);
     this.joiners = new PendingJoiners(clock);
     this.operatorEviction = new OperatorEviction(context);
-    this.planner = new ViewPlanner(context, local, joiners, operatorEviction);
+    this.planner = new ViewPlanner(context, local, joiners, operatorEviction, stableSlots);
     this.suspension = new OrderingSuspension(context);
     this.departures = new Departures(context);
     this.leaderTask = new LeaderTask(context, this::submitCommands);
@@ -96,26 +98,13 @@ public final class ViewModule implements ProtocolModule, Group.Events {
     long periodIndex = clock.getNanos() / liveness.getTiming().getHeartbeatIntervalNanos();
     if (periodIndex > checkpointPeriodIndex) {
       checkpointPeriodIndex = periodIndex;
-      submitCheckpoint(roster);
+      log.submit(
+          new Command.Checkpoint(
+              stableSlots.computeStableSlot(state.membership()),
+ ownMembers.getDelegateReport().details().settledEpoch(),
+              !liveness.listSilentNodes().isEmpty()));
     }
-    planner.changeView(state, roster, departures.hasLeavingNodes());
-  }
+    planner.changeView(state, roster);
 
-  private void submitCheckpoint(Roster roster) {
-    long stableSlot =
-        roster.getMembers().stream()
-            .mapToLong(node -> statuses.findLastStatus(node).map(Status::executedSlot).orElse(0L))
-            .min()
-            .orElseThrow();
-    log.submit(
-        new Command.Checkpoint(
-            retainsLogForLeavers() ? 0 : stableSlot, !liveness.listSilentNodes().isEmpty()));
-  }
-
-  /** A leaver may hold as much as a lagging member: three quarters of any node's limit. */
-  private boolean retainsLogForLeavers() {
-    return departures.hasLeavingNodes()
-        && statuses.getFreshStatuses().values().stream()
-            .allMatch(status -> status.retention().usage() < 0.75);
   }
 }

@@ -41,7 +41,7 @@ final class ViewPlanner {
   private final PendingJoiners joiners;
   private final OperatorEviction operatorEviction;
   private final EvictionPolicy evictionPolicy;
-  private final LaggardPolicy laggardPolicy;
+  private final StableSlots stableSlots;
   private final LearnerPolicy learnerPolicy;
   private final ViewChanger viewChanger;
   private final RepeatedCommand resignation;
@@ -54,7 +54,7 @@ final class ViewPlanner {
       ModuleContext context,
       LocalMember local,
       PendingJoiners joiners,
-      OperatorEviction operatorEviction) {
+      OperatorEviction operatorEviction, StableSlots stableSlots) {
     this.clock = context.require(Clock.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
@@ -65,9 +65,9 @@ final class ViewPlanner {
     this.joiners = joiners;
     this.operatorEviction = operatorEviction;
     this.evictionPolicy = new EvictionPolicy(context, local.member());
-    this.laggardPolicy = new LaggardPolicy(context);
-    this.learnerPolicy = new LearnerPolicy(context, laggardPolicy);
-    this.viewChanger = new ViewChanger(context, laggardPolicy);
+    this.stableSlots = stableSlots;
+    this.learnerPolicy = new LearnerPolicy(context, stableSlots);
+    this.viewChanger = new ViewChanger(context);
     this.resignation = new RepeatedCommand(context);
   }
 
@@ -80,16 +80,15 @@ final class ViewPlanner {
     removalGuard.setRequests(List.of());
   }
 
-  /** {@code hasLeavingNodes} tells whether a node that has left may still need the log. */
-  void changeView(GroupState state, Roster roster, boolean hasLeavingNodes) {
+  void changeView(GroupState state, Roster roster) {
     if (!liveness.hasMajority()) {
       return;
     }
     Membership membership = state.membership();
     EvictionPolicy.Assessment assessment =
         evictionPolicy.assessMembers(membership, roster, clock.getNanos() - leaderSinceNanos);
-    List<Removal> leaves = listLeaveRequests(membership, hasLeavingNodes);
-    List<Removal> evictions = listEvictionRequests(membership, assessment.removals(), leaves);
+    List<Removal> leaves = listLeaveRequests(membership);
+    List<Removal> evictions = listEvictionRequests(membership);
     removalGuard.setRequests(
         selectRemovalsOf(
             membership.voters(), Stream.concat(evictions.stream(), leaves.stream()).toList()));
@@ -97,10 +96,6 @@ final class ViewPlanner {
     selectRemovalsOf(membership.listMembers(), assessment.removals())
         .forEach(it -> removals.putIfAbsent(it.memberId(), it));
     removalGuard.addSafeRemovals(evictions, removals);
-    if (!laggardPolicy.keepsSources(membership, List.of(), removals.keySet())) {
-      resignIfFaulty(assessment, state.getEpoch(), roster);
-      return;
-    }
     if (removals.isEmpty()) {
       resignIfFaulty(assessment, state.getEpoch(), roster);
       // Joins and leaves wait after a view change, so that they share the next one.
@@ -150,11 +145,11 @@ final class ViewPlanner {
                     .anyMatch(id -> !preparedIds.contains(id) && !removedIds.contains(id)));
   }
 
-  /** A laggard's sources stay until it has caught up, or is evicted. */
+  /** The leavers stay while most of the others have a gap to fill. */
   private void addLeaves(Membership membership, List<Removal> leaves, Map<Long, Removal> removals) {
     Map<Long, Removal> extended = new LinkedHashMap<>(removals);
     removalGuard.addSafeRemovals(leaves, extended);
-    if (!leaves.isEmpty() && laggardPolicy.keepsSources(membership, List.of(), extended.keySet())) {
+    if (!leaves.isEmpty() && stableSlots.keepsState(membership, extended.keySet())) {
       removals.putAll(extended);
     }
   }
@@ -176,20 +171,10 @@ final class ViewPlanner {
 
   /** Returns the evictions of members that may be running. */
   private List<Removal> listEvictionRequests(
-      Membership membership, List<Removal> failures, List<Removal> leaves) {
+      Membership membership) {
     List<Removal> requests = new ArrayList<>(flow.listLagRemovals());
     requests.addAll(learnerPolicy.listRemovals(membership));
     operatorEviction.findRemoval().ifPresent(requests::add);
-    Set<Long> removedIds = new HashSet<>();
-    Stream.of(failures, requests)
-        .flatMap(List::stream)
-        .forEach(it -> removedIds.add(it.memberId()));
-    // The evictions need their sources even if the leaves or the promotions are delayed.
-    requests.addAll(laggardPolicy.listRemovals(membership, List.of(), removedIds));
-    leaves.forEach(it -> removedIds.add(it.memberId()));
-    requests.addAll(
-        laggardPolicy.listRemovals(
-            membership, learnerPolicy.listOverdueIds(membership), removedIds));
     return selectRemovalsOf(membership.listMembers(), requests);
   }
 
@@ -206,16 +191,14 @@ final class ViewPlanner {
    * If all leave, one stays as the only voter. It has a complete archive, because a leaver's
    * application may be unable to take a snapshot. If possible, it is the leader's delegate.
    */
-  private List<Removal> listLeaveRequests(Membership membership, boolean hasLeavingNodes) {
+  private List<Removal> listLeaveRequests(Membership membership) {
     long delegateId = ownMembers.getDelegateId();
     Set<Long> syncedIds = archives.listMemberIds(ArchiveMember.State.SYNCED::equals);
     List<ObservedMember> voters =
         membership.voters().stream()
             .flatMap(it -> statuses.findFreshReport(it.id()).stream())
             .toList();
-    List<ObservedMember> leavers =
-        voters.stream()
-            .filter(ObservedMember::isLeaving)
+    List<ObservedMember> leavers = voters.stream().filter(ObservedMember::isLeaving)
             .sorted(
                 Comparator.comparing(
                     (ObservedMember it) -> it.report().memberId(),
@@ -223,7 +206,9 @@ final class ViewPlanner {
                         .thenComparing(id -> id == delegateId)))
             .limit(Math.max(voters.size() - 1, 0))
             .toList();
-    return LeaverSources.selectLeaves(leavers, voters, hasLeavingNodes).stream()
+    long settledEpoch = ownMembers.getDelegateReport().details().settledEpoch();
+    return stableSlots.keepLastSource(leavers, voters, settledEpoch).stream()
+            
         .map(it -> new Removal(it.report().memberId(), true, "it left"))
         .toList();
   }

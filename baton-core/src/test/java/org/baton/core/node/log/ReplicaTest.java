@@ -49,6 +49,6 @@ class ReplicaTest {
   private static <T> T createStub(Class<T> type, Supplier<Object> result) {
     return type.cast(
         Proxy.newProxyInstance(
-            type.getClassLoader(), new Class<?>[] {type}, (_, _, _) -> result.get()));
+            type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> method.getReturnType() == boolean.class ? true : result.get()));
   }
 }

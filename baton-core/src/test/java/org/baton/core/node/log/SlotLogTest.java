@@ -63,7 +63,8 @@ class SlotLogTest {
   @Test
   void truncationWithdrawsHeldSlots() {
     merge(createChain(FIRST, FIRST, FIRST), 0);
-    log.advanceHeld(_ -> true);
+    log.holdNextSlot(_ -> true);
+    log.holdNextSlot(_ -> true);
 
     merge(createChain(FIRST, SECOND), 0);
 

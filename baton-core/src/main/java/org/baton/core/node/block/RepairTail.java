@@ -1,0 +1,81 @@
+package org.baton.core.node.block;
+
+import java.util.function.LongSupplier;
+import java.util.LinkedHashMap;
+import org.baton.core.slot.ExecutedSlot;
+import org.baton.spi.service.BlockId;
+import org.jspecify.annotations.Nullable;
+import org.baton.core.block.Block;
+import java.util.SequencedMap;
+/**
+ * The newest stable blocks, which only repairs need. They are in the delegate's own memory, and
+ * their size is the same whether or not another node lags.
+ */
+public final class RepairTail {
+  /** Objects on the heap count this many times, because they lengthen collections. */
+  private static final int HEAP_WEIGHT = 8;
+
+  private record StableEntry(long slotIndex, Lane.Entry entry) {}
+
+  private final LongSupplier maxBytes;
+  private final SequencedMap<BlockId, StableEntry> entries = new LinkedHashMap<>();
+  private long blockBytes;
+  private long startSlot;
+  private boolean isFull;
+
+  RepairTail(LongSupplier maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** Returns the slot after which this node retains all slots and their blocks. */
+  public long getStartSlot() {
+    return startSlot;
+  }
+
+  /** Tells whether the tail has reached its size since the last {@link #restartAt}. */
+  public boolean isFull() {
+    return isFull;
+  }
+
+  /** Frees all blocks. */
+  public void restartAt(long slotIndex) {
+    releaseBlocks(Long.MAX_VALUE);
+    startSlot = slotIndex;
+    isFull = false;
+  }
+
+  /** Removes the oldest slots, of those up to {@code stableSlot}, until the others fit. */
+  public void trim(long stableSlot) {
+    while (startSlot < stableSlot
+        && blockBytes + (stableSlot - startSlot) * HEAP_WEIGHT * ExecutedSlot.HEAP_BYTES > maxBytes.getAsLong()) {
+      releaseBlocks(++startSlot);
+      isFull = true;
+    }
+  }
+
+  /** Retains a block that no slot after {@code slotIndex} refers to. */
+  void addBlock(long slotIndex, Lane.Entry entry) {
+    if (slotIndex > startSlot && !entries.containsKey(entry.block.getId())) {
+      entry.block.retain();
+      entries.put(entry.block.getId(), new StableEntry(slotIndex, entry));
+      blockBytes += computeCost(entry);
+    }
+  }
+
+  Lane.@Nullable Entry findEntry(BlockId id) {
+    StableEntry stable = entries.get(id);
+    return stable == null ? null : stable.entry();
+  }
+
+  private void releaseBlocks(long lastSlot) {
+    while (!entries.isEmpty() && entries.firstEntry().getValue().slotIndex() <= lastSlot) {
+      Lane.Entry entry = entries.pollFirstEntry().getValue().entry();
+      blockBytes -= computeCost(entry);
+      entry.block.release();
+    }
+  }
+
+  private static long computeCost(Lane.Entry entry) {
+    return entry.block.getByteCount() + HEAP_WEIGHT * Block.HEAP_BYTES;
+  }
+}

@@ -1,0 +1,247 @@
+package org.baton.core.node.skip;
+
+import org.baton.core.slot.Position;
+import org.baton.core.service.NodeRequest;
+import org.baton.core.service.NodeMembers;
+import org.baton.core.state.Removal;
+import org.baton.core.service.StreamRecord;
+import org.baton.core.text.PlainTextLogger;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
+import org.baton.spi.service.Clock;
+import org.baton.core.service.PeerLiveness;
+import org.baton.spi.Roster;
+import org.baton.core.state.Command;
+import org.baton.core.service.Group;
+import org.baton.spi.ProtocolModule;
+import java.nio.ByteBuffer;
+import org.baton.core.state.GroupState;
+import org.baton.core.system.LocalMember;
+import org.baton.core.service.NodeStream;
+import org.baton.core.system.Counters;
+import org.slf4j.Logger;
+import org.baton.core.block.Block;
+import java.util.ArrayList;
+import org.baton.api.Peer;
+import org.baton.spi.ModuleContext;
+import org.baton.core.timing.TimingConfig;
+import org.baton.core.node.block.RepairTail;
+import io.netty.buffer.ByteBufUtil;
+/**
+ * Keeps a snapshot of this node at a stable slot, and releases everything before it to the {@link
+ * RepairTail}. A node that has fallen out of the others' tails continues at one of their snapshots,
+ * and its members read the gap from the history. See model/skip.pml.
+ *
+ * <p>The public methods run between the handlers of a turn, while the stack is idle.
+ */
+public final class SkipModule implements ProtocolModule, Group.Events {
+  private static final Logger LOG = PlainTextLogger.getLogger(SkipModule.class);
+
+  private static final long SNAPSHOT_INTERVAL_NANOS =
+      TimingConfig.DEFAULT.getHeartbeatIntervalNanos() / 2;
+
+  private static final long MAX_UNSTABLE_BYTES = 128 << 20;
+  private static final int SNAPSHOTS_PER_UNSTABLE_LIMIT = 16;
+  private static final int MAX_SNAPSHOT_COUNT = 4 * SNAPSHOTS_PER_UNSTABLE_LIMIT;
+
+  private final Peer self;
+  private final Peer delegate;
+  private final Clock clock;
+  private final ByteBufAllocator allocator;
+  private final NodeStream stream;
+ private final NodeMembers members;
+  private final ReplicatedModules modules;
+  private final SnapshotTransfer transfer;
+  private final long maxUnstableBytes;
+  private final Counters.Counter skipCount;
+
+  /** Oldest first. The first one is offered to other nodes, and the others will replace it. */
+  private final List<NodeSnapshot> snapshots = new ArrayList<>();
+
+  private long snapshotNanos;
+  private long epoch;
+  private boolean isVoter;
+
+  /** The slots after the offered snapshot take at most a quarter of {@code logBytes}, once durable. */
+  public SkipModule(
+      ModuleContext context, LocalMember local, ReplicatedModules modules, long logBytes) {
+    this.self = local.self();
+    this.delegate = local.member();
+    this.clock = context.require(Clock.SERVICE);
+    this.allocator = local.platform().getNetwork().getAllocator();
+    this.stream = context.require(NodeStream.SERVICE);
+    this.members = context.require(NodeMembers.SERVICE);
+ this.modules = modules;
+    this.transfer = new SnapshotTransfer(context, modules.store().getTail(), new OwnSnapshot());
+    this.maxUnstableBytes = Math.min(logBytes / 4, MAX_UNSTABLE_BYTES);
+    this.skipCount = local.counters().register("node_skips");
+    context.subscribe(Group.SERVICE, this);
+ context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
+    context.subscribe(PeerLiveness.SERVICE, (source, sourceEpoch, _) -> onProbe(source, sourceEpoch));
+  }
+
+  @Override
+  public void onState(GroupState state, Roster roster) {
+    epoch = state.getEpoch();
+    isVoter = roster.isVoter(self.id());
+    transfer.updateRoster(roster);
+  }
+
+  @Override
+  public void onCheckpoint(Command.Checkpoint checkpoint) {
+    if (modules.delivery().getExecutedSlot() >= modules.log().getStableSlot()) {
+      transfer.postponeQuery();
+    }
+  }
+
+  private void onRequest(NodeRequest request) {
+    if (request instanceof NodeRequest.ApplyRemoval removal) {
+      transfer.recordRunningSource(removal.sourceNode());
+    }
+  }
+
+  private void onProbe(Peer source, long sourceEpoch) {
+    if (modules.delivery().isInGroup() && (sourceEpoch > epoch || modules.log().isBehind())) {
+      transfer.recordRunningSource(source);
+    }
+  }
+
+  /** Returns the snapshot after which this node retains all slots and blocks. */
+  public NodeSnapshot getStableSnapshot() {
+    return snapshots.getFirst();
+  }
+
+  /** This node retains nothing from before {@code snapshot}. */
+  public void setStableSnapshot(NodeSnapshot snapshot) {
+    snapshots.clear();
+    snapshots.add(snapshot);
+    modules.store().getTail().restartAt(snapshot.getSlotIndex());
+  }
+
+  /** Precedes each turn, when the stream has all executed slots. */
+  public void releaseStableSlots() {
+    if (snapshots.isEmpty()) {
+      return;
+    }
+    while (snapshots.size() > 1 && isReleasable(snapshots.get(1).getSlotIndex())) {
+      snapshots.removeFirst();
+    }
+    long slotIndex = getStableSnapshot().getSlotIndex();
+    RepairTail tail = modules.store().getTail();
+    tail.trim(slotIndex);
+    modules.log().releaseSlots(slotIndex, tail.getStartSlot());
+    modules.delivery().releaseBlocks(slotIndex);
+  }
+
+  /** A durable slot does not wait to become stable if that would fill the node's log. */
+  private boolean isReleasable(long slotIndex) {
+    return slotIndex <= modules.log().getStableSlot()
+        || (slotIndex <= modules.durability().getDurablePoint().position().slotIndex()
+            && countBytesAfter(getStableSnapshot()) > maxUnstableBytes);
+  }
+
+  private long countBytesAfter(NodeSnapshot snapshot) {
+    return modules
+        .log()
+        .countSharedBytes(snapshot.getSlotIndex(), modules.delivery().getExecutedSlot());
+  }
+
+  /** Follows each turn. */
+  public void takeSnapshotIfDue() {
+    if (!modules.delivery().isInGroup() || (!snapshots.isEmpty() && !isSnapshotDue())) {
+      return;
+    }
+    snapshotNanos = clock.getNanos();
+    var snapshot = new NodeSnapshot(modules.delivery().saveState(), modules.saveResults());
+    if (snapshots.isEmpty()) {
+      setStableSnapshot(snapshot);
+    } else {
+      if (snapshots.size() == MAX_SNAPSHOT_COUNT) {
+        snapshots.removeLast();
+      }
+      snapshots.add(snapshot);
+    }
+  }
+
+  private boolean isSnapshotDue() {
+    return modules.delivery().getExecutedSlot() > snapshots.getLast().getSlotIndex()
+        && (clock.getNanos() - snapshotNanos >= SNAPSHOT_INTERVAL_NANOS
+            || countBytesAfter(snapshots.getLast())
+                > maxUnstableBytes / SNAPSHOTS_PER_UNSTABLE_LIMIT);
+  }
+
+  /**
+   * Installs a snapshot that has arrived, and tells whether it did. {@link ReplicatedLog#resume} must
+   * then follow, once all modules know the state.
+   */
+  public boolean trySkipAhead() {
+    SnapshotTransfer.Content content = transfer.pollReceivedContent();
+    long executedSlot = modules.delivery().getExecutedSlot();
+    if (content == null
+        || !modules.delivery().isInGroup()
+        || content.snapshot().getSlotIndex() <= executedSlot) {
+      return false;
+    }
+    NodeSnapshot snapshot = content.snapshot();
+    GroupState state = snapshot.state().state();
+    boolean isRemoved = state.membership().findNode(self.id()).isEmpty();
+    if (!(isRemoved ? tryEndAsLeaver(state) : tryInstall(content))) {
+      return false;
+    }
+    long slotIndex = snapshot.getSlotIndex();
+    LOG.info("{}: its node lags, and skips from slot {} to {}", delegate, executedSlot, slotIndex);
+    skipCount.increment();
+    stream.publish(snapshot.describeGap());
+    stream.publish(new StreamRecord.Durable(slotIndex, 0));
+    return true;
+  }
+
+  /** A leaver reads the history up to its removal. An evicted member delivers only what it has. */
+  private boolean tryEndAsLeaver(GroupState state) {
+    if (state.membership().listRemovals(members.listMemberIds()).stream()
+        .noneMatch(Removal::voluntary)) {
+      return false;
+    }
+    modules.delivery().skipToRemoval(state);
+    return true;
+  }
+
+  private boolean tryInstall(SnapshotTransfer.Content content) {
+    List<Block> blocks =
+        content.blocks().stream().map(it -> Block.parseCopy(ByteBuffer.wrap(it))).toList();
+    if (!modules.store().tryLogBlocks(blocks)) {
+      return false;
+    }
+    NodeSnapshot snapshot = content.snapshot();
+    Roster roster = snapshot.state().state().createRoster(self);
+    setStableSnapshot(snapshot);
+    modules.restore(
+        snapshot,
+        roster,
+        blocks.stream()
+            .filter(block -> modules.store().findBlock(block.getId()) == null)
+            .map(block -> block.copyWithId(block.getId(), allocator))
+            .toList());
+    Position position = snapshot.results().execution().position();
+    modules.log().skipTo(position, snapshot.state().epochStart(), roster);
+    return true;
+  }
+
+  /** A learner's first snapshot need not be stable. It is promoted only once it is. */
+  private final class OwnSnapshot implements SnapshotTransfer.Source {
+    @Override
+    public long getOfferedSlot() {
+      return isVoter && !snapshots.isEmpty() ? getStableSnapshot().getSlotIndex() : 0;
+    }
+
+    @Override
+    public SnapshotTransfer.Content readOfferedContent() {
+      NodeSnapshot snapshot = getStableSnapshot();
+      return new SnapshotTransfer.Content(
+          snapshot,
+          snapshot.results().execution().filter().openBlocks().stream()
+              .map(open -> ByteBufUtil.getBytes(modules.store().getBlock(open.id()).getBytes()))
+              .toList());
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package org.baton.core.node.skip;
+
+import org.baton.spi.service.Clock;
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import org.baton.spi.service.Timer;
+import org.baton.spi.service.Transport;
+import java.util.List;
+import org.baton.core.node.repair.Pull;
+import org.baton.spi.service.Channel;
+import org.baton.spi.Roster;
+import org.baton.core.node.repair.PullScheduler;
+import java.util.Map;
+import java.util.Arrays;
+import org.baton.core.service.Group;
+import java.util.HashMap;
+import org.baton.api.Peer;
+import org.baton.core.system.ChannelIds;
+import org.baton.spi.ModuleContext;
+import org.baton.core.timing.TimingConfig;
+import org.baton.spi.codec.Codec;
+import org.baton.core.node.block.RepairTail;
+import java.io.ByteArrayOutputStream;
+
+/**
+ * Asks other nodes whether this one has fallen out of their tails, and fetches a snapshot if it has.
+ * One request brings at most one part, so a slow requester fills no queue.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+final class SnapshotTransfer {
+  private static final TimingConfig TIMING = TimingConfig.DEFAULT;
+  private static final Codec<Content> CONTENT_CODEC = Codec.of(Content.class);
+  private static final int MAX_PART_BYTES = Transport.MAX_MESSAGE_BYTES / 2;
+
+  /** After a {@link Miss}, the other nodes have this long to repair the next slot. */
+  private static final long MISS_TIMEOUT_NANOS = TIMING.getGracePeriodNanos();
+
+  private static final int MAX_PART_ATTEMPTS = 8;
+
+  /** A snapshot, with the bytes of its open blocks. */
+  record Content(NodeSnapshot snapshot, List<byte[]> blocks) {}
+
+  sealed interface Message {}
+
+  /**
+   * @param canRepair the requester knows the receiver, and can therefore pull blocks from it
+   * @param isForced the requester takes any later snapshot
+   */
+  record Query(long executedSlot, boolean canRepair, boolean isForced) implements Message {}
+
+  /** The sender cannot repair what follows {@code executedSlot}, but a longer tail might. */
+  record Miss(long executedSlot) implements Message {}
+
+  record PartRequest(long slotIndex, int offset) implements Message {}
+
+  record Part(long slotIndex, int offset, int totalBytes, byte[] bytes) implements Message {}
+
+  /** This node, as a source of snapshots. */
+  interface Source {
+    /** Returns the slot of the snapshot that other nodes may skip to, or 0. */
+    long getOfferedSlot();
+
+    Content readOfferedContent();
+  }
+
+  /** An encoded {@link Content}, of which another node has yet to request a part. */
+  private record Upload(long slotIndex, byte[] bytes) {}
+
+  private static final class Download {
+    final Peer source;
+    final long slotIndex;
+    final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    int attemptCount;
+
+    Download(Peer source, long slotIndex) {
+      this.source = source;
+      this.slotIndex = slotIndex;
+    }
+  }
+
+  private final Clock clock;
+ private final Group group;
+  private final RepairTail tail;
+  private final Source ownSnapshot;
+  private final Channel<Message> channel;
+  private final PullScheduler scheduler;
+  private final Timer uploadTimer;
+  private final Pull pull = new Pull(this::sendRequest);
+  private final Map<Long, Upload> uploadsByNodeId = new HashMap<>();
+  private @Nullable Roster roster;
+  private @Nullable Download download;
+  private @Nullable Content received;
+
+  /** A running node that is ahead. The nodes that this one knows may all have stopped. */
+  private @Nullable Peer runningSource;
+
+  private @Nullable Peer missSource;
+  private long missedSlot = -1;
+  private long missNanos;
+ private int queryCount;
+
+  SnapshotTransfer(ModuleContext context, RepairTail tail, Source ownSnapshot) {
+    this.clock = context.require(Clock.SERVICE);
+ this.group = context.require(Group.SERVICE);
+    this.tail = tail;
+    this.ownSnapshot = ownSnapshot;
+    this.channel = new Channel<>(context, ChannelIds.NODE_SNAPSHOTS, Message.class, this::onMessage);
+    this.scheduler = new PullScheduler(context, TIMING::getHeartbeatIntervalNanos);
+    this.uploadTimer = new Timer(context, uploadsByNodeId::clear);
+  }
+
+  void updateRoster(Roster newRoster) {
+    if (roster == null) {
+      postponeQuery();
+    }
+    roster = newRoster;
+    scheduler.updateRoster(newRoster);
+    pull.setOriginId(newRoster.getLeader().id());
+  }
+
+  /** Queries start when this has not been called for two checkpoints. */
+  void postponeQuery() {
+    download = null;
+ runningSource = null;
+ queryCount = 0;
+ pull.resetAttempts();
+    scheduler.schedulePull(pull, TIMING.getStallTimeoutNanos());
+  }
+
+  void recordRunningSource(Peer node) {
+    runningSource = node;
+  }
+
+  @Nullable Content pollReceivedContent() {
+    Content content = received;
+    received = null;
+    return content;
+  }
+
+  private void sendRequest(Peer knownSource) {
+    if (download != null && ++download.attemptCount < MAX_PART_ATTEMPTS) {
+      requestNextPart(download);
+      return;
+    }
+    download = null;
+    long executedSlot = group.getExecutedSlot();
+    if (missSource != null
+        && missedSlot == executedSlot
+        && clock.getNanos() - missNanos >= MISS_TIMEOUT_NANOS) {
+      channel.send(missSource, new Query(executedSlot, false, true));
+      missSource = null;
+      return;
+    }
+    // Every other query avoids the running source, which is usually the leader.
+    Peer source = knownSource;
+    if (runningSource != null && ++queryCount % 2 == 0) {
+      source = runningSource;
+      runningSource = null;
+    }
+    channel.send(source, new Query(executedSlot, requireNonNull(roster).getRank(source.id()) >= 0, false));
+  }
+
+  private void requestNextPart(Download current) {
+    channel.send(current.source, new PartRequest(current.slotIndex, current.bytes.size()));
+  }
+
+  private void onMessage(Peer source, Message message) {
+    switch (message) {
+      case Query query -> onQuery(source, query);
+      case Miss(long executedSlot) -> {
+        missNanos = executedSlot == missedSlot ? missNanos : clock.getNanos();
+        missedSlot = executedSlot;
+        missSource = source;
+      }
+      case PartRequest(long slotIndex, int offset) -> {
+        Upload upload = uploadsByNodeId.get(source.id());
+        if (upload != null && upload.slotIndex == slotIndex) {
+          sendPart(source, upload, offset);
+        }
+      }
+      case Part part -> onPart(source, part);
+    }
+  }
+
+  private void onQuery(Peer requester, Query query) {
+    long slotIndex = ownSnapshot.getOfferedSlot();
+    if (query.executedSlot() >= slotIndex) {
+      return;
+    }
+    boolean isBeforeTail = query.executedSlot() < tail.getStartSlot();
+    if (query.isForced() || (isBeforeTail && tail.isFull())) {
+      var upload = new Upload(slotIndex, CONTENT_CODEC.encode(ownSnapshot.readOfferedContent()));
+      sendPart(requester, upload, 0);
+    } else if (isBeforeTail || !query.canRepair()) {
+      channel.send(requester, new Miss(query.executedSlot()));
+    }
+  }
+
+  private void sendPart(Peer requester, Upload upload, int offset) {
+    int end = Math.min(offset + MAX_PART_BYTES, upload.bytes.length);
+    byte[] bytes = Arrays.copyOfRange(upload.bytes, offset, end);
+    channel.send(requester, new Part(upload.slotIndex, offset, upload.bytes.length, bytes));
+    if (upload.bytes.length > MAX_PART_BYTES) {
+      uploadsByNodeId.put(requester.id(), upload);
+      uploadTimer.schedule(TIMING.getProbationNanos());
+    }
+  }
+
+  private void onPart(Peer source, Part part) {
+    if (download == null && part.offset() == 0 && part.slotIndex() > group.getExecutedSlot()) {
+      download = new Download(source, part.slotIndex());
+    }
+    Download current = download;
+    if (current == null
+        || !current.source.equals(source)
+        || current.slotIndex != part.slotIndex()
+        || current.bytes.size() != part.offset()) {
+      return;
+    }
+    current.bytes.writeBytes(part.bytes());
+    current.attemptCount = 0;
+    if (current.bytes.size() < part.totalBytes()) {
+      requestNextPart(current);
+      scheduler.schedulePull(pull, TIMING.getStallTimeoutNanos());
+    } else {
+      received = CONTENT_CODEC.decode(current.bytes.toByteArray());
+      postponeQuery();
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package org.baton.core.node.view;
+
+import java.util.ArrayList;
+import org.baton.core.state.Membership;
+import org.baton.core.service.Status;
+import org.baton.core.service.ObservedMember;
+import java.util.Set;
+import org.baton.spi.ModuleContext;
+import java.util.List;
+import org.baton.core.service.GroupLog;
+import org.baton.core.service.Statuses;
+import org.baton.core.timing.TimingConfig;
+import org.baton.api.Peer;
+import org.baton.core.service.Flow;
+/**
+ * Decides which slots a lagging node may skip. After the crash of any minority, one survivor can
+ * still deliver every message without a gap. See model/skip.pml.
+ */
+final class StableSlots {
+  private final GroupLog log;
+  private final Statuses statuses;
+  private final Flow flow;
+
+  StableSlots(ModuleContext context) {
+    this.log = context.require(GroupLog.SERVICE);
+    this.statuses = context.require(Statuses.SERVICE);
+    this.flow = context.require(Flow.SERVICE);
+  }
+
+  /**
+   * Returns the last slot that half of the voters have consumed, which is durable. A slot that every
+   * node has executed is stable too, because none will skip it.
+   */
+  long computeStableSlot(Membership membership) {
+    long[] consumedSlots =
+        membership.voters().stream()
+            .map(voter -> statuses.findLastReport(voter.id()))
+            .mapToLong(member -> member.map(it -> it.report().consumedSlot()).orElse(0L))
+            .sorted()
+            .toArray();
+    long executedSlot = findMinExecutedSlot(membership, Set.of());
+    return Math.max(
+        log.getStableSlot(), Math.max(consumedSlots[consumedSlots.length / 2], executedSlot));
+  }
+
+  /** Returns the last slot that all nodes have executed which remain without {@code removedIds}. */
+  long findMinExecutedSlot(Membership membership, Set<Long> removedIds) {
+    return membership.nodes().stream()
+        .filter(node -> !removedIds.containsAll(node.listMemberIds()))
+        .map(node -> statuses.findLastStatus(node.toPeer()))
+        .mapToLong(status -> status.map(Status::executedSlot).orElse(0L))
+        .min()
+        .orElse(0);
+  }
+
+  /** Tells whether half of the voters that remain without {@code removedIds} have no gap to fill. */
+  boolean keepsState(Membership membership, Set<Long> removedIds) {
+    List<Peer> voters =
+        membership.voters().stream().filter(it -> !removedIds.contains(it.id())).toList();
+    long laggardCount =
+        voters.stream()
+            .flatMap(voter -> statuses.findLastReport(voter.id()).stream())
+            .filter(this::isLagging)
+            .count();
+    return 2 * laggardCount <= voters.size();
+  }
+
+  /**
+   * Returns {@code leavers} without one that must stay, because a leaver or a laggard may need its history, and knows no member that has joined after the epoch in which it is.
+   *
+   * @param voters the responsive voters, which include {@code leavers}
+   * @param settledEpoch see {@link MemberReport.Details#settledEpoch}
+   */
+  List<ObservedMember> keepLastSource(
+      List<ObservedMember> leavers, List<ObservedMember> voters, long settledEpoch) {
+    if (leavers.isEmpty()) {
+ return leavers;
+}
+ long minEpoch =
+        voters.stream().filter(it -> it.isLeaving() || isLagging(it)).mapToLong(it -> it.nodeStatus().epoch()).reduce(settledEpoch, Math::min);
+    List<ObservedMember> candidates = voters.stream().filter(it -> !isLagging(it)).toList();
+    long maxEntryEpoch =
+        Math.max(minEpoch, candidates.stream().mapToLong(StableSlots::getEntryEpoch).min().orElse(0));
+    List<ObservedMember> sources =
+        candidates.stream().filter(it -> getEntryEpoch(it) <= maxEntryEpoch).toList();
+    List<ObservedMember> selected = new ArrayList<>(leavers);
+    if (leavers.containsAll(sources)) {
+      leavers.reversed().stream().filter(sources::contains).findFirst().ifPresent(selected::remove);
+    }
+    return selected;
+  }
+
+  private static long getEntryEpoch(ObservedMember member) {
+    return member.report().details().entryEpoch();
+  }
+
+  /** A status may be older than the stable slot, so a short lag does not count. */
+  private boolean isLagging(ObservedMember member) {
+    return member.report().hasDroppedSlots()
+        || flow.getLag(member.nodeStatus().executedSlot(), member.receivedNanos()).nanos()
+            > TimingConfig.DEFAULT.getGracePeriodNanos();
+  }
+}
