@@ -8,6 +8,9 @@
  * appendOnly     Each commit extends the published log.
  * recordsIntact  Whoever reads a pinned position gets the published record.
  *
+ * A writer may truncate at any position, so it overruns every reader that has not pinned its next
+ * record. After a commit, a writer pins only what it appends.
+ *
  * Each BUG_ switch breaks one rule, and must violate a property.
  */
 
@@ -203,7 +206,7 @@ append:
   }
   :: else -> goto deposed
   fi;
-  pinStarts[_pid] = state.start;
+  pinStarts[_pid] = state.end;
   goto append;
 
 deposed:
@@ -213,21 +216,45 @@ deposed:
 }
 
 #if READER_COUNT
+#define isRetained (buffers[headBuffer].start <= position) /* A readHead, which is atomic if the first is. */
+
+/*
+ * Finds the chunk of one record without a pin, and then pins only that record, as a callback does.
+ * It may stop for any time between the two. An overrun reader starts again at another position.
+ */
 active proctype runReader() {
   NodeState state;
   byte buffer, chunk, index, position;
 
-
+reopen:
+  skip;
+  closePin();
   select(position : 0 .. MAX_END - 1);
-  pinStarts[_pid] = position;
   readHead();
+  skip;
+  d_step { state.end > position -> chunk = state.lastChunk; index = state.end - 1; state.start = 0 };
+  do
+  :: index > position ->
+    d_step { chunk = chunks[chunk].previousChunk; index-- }
+  :: else -> break
+  od;
+  skip;
 #ifdef BUG_VALIDATE_BEFORE_PIN
-  state.start <= position;
-  pinEnds[_pid] = state.end;
-#else
-  pinEnds[_pid] = state.end;
-  buffers[headBuffer].start <= position; /* A second readHead, which is atomic if the first is. */
+  isRetained;
 #endif
-  readRecords(position)
+  pinEnds[_pid] = position + 1;
+  pinStarts[_pid] = position;
+#ifndef BUG_VALIDATE_BEFORE_PIN
+  if
+  :: isRetained
+  :: else -> goto reopen
+  fi;
+#endif
+  atomic {
+#ifdef CHECK_OVERRUN
+    check(goalUnreached, buffers[headBuffer].start <= position + 1); /* The log has passed a pin. */
+#endif
+    check(recordsIntact, chunks[chunk].record == publishedRecords[position])
+  }
 }
 #endif
