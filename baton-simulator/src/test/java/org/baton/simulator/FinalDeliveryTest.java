@@ -44,32 +44,32 @@ final class FinalDeliveryTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void memberThatIsEvictedForItsBacklogDeliversIt(int memberIndex) {
-    assertDeliversBacklog(ClusterSettings.of(3), memberIndex, "its own limit");
+    assertDeliversBacklog(ClusterSettings.of(3), memberIndex, 32 << 20);
   }
 
   @Test
   @KnownIssue(
       value = "O22: an evicted member does not fetch the backlog that it has dropped",
-      failure = "expected: \\d{4}L but was: \\dL")
+      failure = "expected: \\d{4}L but was: \\d{1,3}L")
   void evictedMemberDeliversTheBacklogThatItLeftToTheArchives() {
-    assertDeliversBacklog(RestartScripts.createSettings(3), 2, "it lags by");
+    assertDeliversBacklog(RestartScripts.createSettings(3), 2, 8 << 20);
   }
 
   private static void assertDeliversBacklog(
-      ClusterSettings settings, int memberIndex, String reason) {
+      ClusterSettings settings, int memberIndex, long logBytes) {
     Scripts.assertPasses(
         1,
         settings.withHostCount(1),
         cluster -> {
           long nodeId = cluster.getIncarnations().getFirst().getSelf().id();
-          cluster.getWorld().findNode(nodeId).orElseThrow().setLogCapacityBytes(8 << 20);
+          cluster.getWorld().findNode(nodeId).orElseThrow().setLogCapacityBytes(logBytes);
           cluster.getWorkload().start(new Workload.Settings(200, 1, 1, 10_000, 0, 0));
           SimulatedMember member = cluster.getMembers().get(memberIndex);
 
           cluster.getFaults().blockConsumer(member, Duration.ofSeconds(12));
           cluster.runFor(Duration.ofSeconds(13));
 
-          assertThat(member.getApplication().getTermination().detail()).contains(reason);
+          assertThat(member.getApplication().getTermination().detail()).contains("it lags by");
           assertThat(member.getApplication().getLastIndex())
               .isEqualTo(member.getStatus().orderedIndex());
         });

@@ -34,6 +34,7 @@ class FullNodeTakeoverTest {
         cluster -> {
           List<SimulatedMember> victims = listMembers(cluster, 0, 3);
           List<SimulatedMember> holders = listMembers(cluster, 2, 5);
+          SharedMemoryScripts.shrinkLogs(cluster, 1);
           cluster.runFor(Duration.ofMillis(1060));
           cluster.getWorld().getNetwork().setConditions(FAST_NETWORK);
 
@@ -42,8 +43,6 @@ class FullNodeTakeoverTest {
             cluster.schedule(index * 15_000_000L, () -> sendLargeMessages(victims));
           }
           cluster.runFor(Duration.ofMillis(400));
-          long nodeId = holders.getFirst().getSelf().id();
-          cluster.getWorld().findNode(nodeId).orElseThrow().setFull(true);
           sendLargeMessages(victims);
           cluster.runFor(Duration.ofMillis(30));
           if (pausesDelegate) {

@@ -60,7 +60,7 @@ class FullSharedMemoryTest {
               .partition(List.of(cluster.getMembers().get(1)), false, Duration.ofMinutes(1));
           cluster.runFor(Duration.ofMinutes(1));
 
-          assertThat(cluster.sumCounter("node_memory_shortages")).isPositive();
+          assertThat(cluster.sumCounter("node_log_overruns")).isPositive();
           Scripts.awaitCondition(
               cluster, () -> Scripts.isRemoved(cluster, paused), Duration.ofSeconds(5));
         });
@@ -171,7 +171,8 @@ class FullSharedMemoryTest {
         seed,
         settings,
         cluster -> {
-          SharedMemoryScripts.getFirstNode(cluster).setFull(true);
+          SharedMemoryScripts.getFirstNode(cluster)
+              .setLogCapacityBytes(SharedMemoryScripts.SMALL_LOG_BYTES);
           script.accept(cluster);
         });
   }

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.SharedMemoryScripts.getFirstNode;
 
 import java.time.Duration;
-import org.baton.api.Departure;
-import org.baton.core.memory.InProcessNode;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
@@ -19,34 +17,32 @@ class NodeMemoryLimitTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void nodeWaitsWhileAPausedFollowerPinsAllOfItsMemory(int hostCount) {
+  void nodeOverrunsAPausedFollowerThatNeedsAllOfItsLog(int hostCount) {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(6).withHostCount(hostCount),
         cluster -> {
           cluster.forbidEvictions();
-          InProcessNode memory = getFirstNode(cluster);
+          getFirstNode(cluster).setLogCapacityBytes(640 << 10);
           cluster.getWorkload().start(LOAD);
           cluster.runFor(Duration.ofSeconds(1));
 
-          memory.setFull(true);
           cluster.getFaults().pause(cluster.getMembers().get(3), Duration.ofSeconds(1));
           cluster.runFor(Duration.ofSeconds(1));
-          memory.setFull(false);
           cluster.runFor(Duration.ofSeconds(2));
 
-          assertThat(cluster.sumCounter("node_memory_shortages")).isPositive();
+          assertThat(cluster.sumCounter("node_log_overruns")).isPositive();
         });
   }
 
   @Test
-  void joinerCreatesItsOwnNodeIfTheRetainedBlocksDoNotFit() {
+  void joinerCreatesItsOwnNodeIfNoLogCanBeAllocated() {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(3).withHostCount(3),
         cluster -> {
           cluster.forbidEvictions();
-          getFirstNode(cluster).setFull(true);
+          getFirstNode(cluster).setLogCapacityBytes(0);
           cluster.getWorkload().start(LOAD);
           cluster.runFor(Duration.ofSeconds(1));
 
@@ -58,7 +54,7 @@ class NodeMemoryLimitTest {
   }
 
   @Test
-  void slowFollowerIsEvictedAloneFromASmallMemory() {
+  void slowFollowerWithASmallLogReadsTheHistory() {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(6).withHostCount(3),
@@ -70,9 +66,11 @@ class NodeMemoryLimitTest {
           cluster.getFaults().slowConsumer(slow, Duration.ofMillis(50), Duration.ofSeconds(8));
           cluster.runFor(Duration.ofSeconds(8));
 
-          assertThat(Scripts.getLeader(cluster).getStatus().departures())
-              .extracting(Departure::member)
-              .containsExactly(slow.getSelf());
+          assertThat(Scripts.getLeader(cluster).getStatus().departures()).isEmpty();
+          Scripts.awaitCondition(
+              cluster,
+              () -> cluster.sumCounter("history_messages_fetched") > 0,
+              Duration.ofSeconds(5));
           assertThat(cluster.sumCounter("node_memory_shortages")).isZero();
         });
   }

@@ -27,7 +27,9 @@ class PausedVoterTest {
           InProcessNode memory = cluster.getWorld().findNode(nodeId).orElseThrow();
           SimulatedMember paused = cluster.getMembers().get(pausedIndex);
 
-          memory.setFull(isMemoryFull);
+          if (isMemoryFull) {
+            memory.setLogCapacityBytes(640 << 10);
+          }
           cluster.getFaults().pause(paused, Duration.ofSeconds(pauseSeconds));
           cluster.runFor(Duration.ofSeconds(1));
           cluster.getFaults().crash(cluster.getMembers().getLast(), false);

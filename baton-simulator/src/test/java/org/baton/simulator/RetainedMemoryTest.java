@@ -181,7 +181,7 @@ class RetainedMemoryTest {
         ClusterSettings.of(4).withHostCount(2),
         cluster -> {
           cluster.forbidEvictions();
-          getFirstNode(cluster).setFull(true);
+          getFirstNode(cluster).setLogCapacityBytes(640 << 10);
           SimulatedMember first = cluster.getMembers().getFirst();
           Scripts.disableRetransmission(cluster);
 

@@ -1,6 +1,7 @@
 package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.SharedMemoryScripts.shrinkLogs;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.NetworkConditions;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,7 +50,8 @@ class SharedMemoryDeadlockTest {
         cluster -> {
           int burstLength = 12;
           List<SimulatedMember> senders = cluster.listActive();
-          SharedMemoryScripts.getFirstNode(cluster).setFull(true);
+          SharedMemoryScripts.getFirstNode(cluster)
+              .setLogCapacityBytes(SharedMemoryScripts.SMALL_LOG_BYTES);
           cluster.runFor(Duration.ofSeconds(2));
 
           for (SimulatedMember sender : senders) {
@@ -71,7 +72,8 @@ class SharedMemoryDeadlockTest {
         1,
         ClusterSettings.of(42).withHostCount(hostCount),
         cluster -> {
-          fillDirectories(cluster, fullHostCount);
+          shrinkLogs(cluster, fullHostCount);
+          cluster.runFor(Duration.ofMillis(500));
           List<SimulatedMember> senders = sendLargeMessages(cluster);
 
           awaitAcceptance(cluster, senders, 1);
@@ -164,6 +166,7 @@ class SharedMemoryDeadlockTest {
         1,
         ClusterSettings.of(memberCount).withHostCount(3),
         cluster -> {
+          shrinkLogs(cluster, 1);
           cluster.runFor(Duration.ofMillis(1060));
           cluster.getWorld().getNetwork().setConditions(FAST_NETWORK);
           List<SimulatedMember> victims = listMembersOfHost(cluster, 0);
@@ -174,7 +177,6 @@ class SharedMemoryDeadlockTest {
             victims.forEach(it -> it.send(new byte[Member.MAX_MESSAGE_BYTES]));
           }
           cluster.runFor(Duration.ofMillis(400));
-          fillDirectories(cluster, 1);
           victims.forEach(it -> it.send(new byte[Member.MAX_MESSAGE_BYTES]));
           cluster.runFor(Duration.ofMillis(30));
           victims.forEach(it -> cluster.getFaults().crash(it, true));
@@ -183,16 +185,6 @@ class SharedMemoryDeadlockTest {
 
           laggards.forEach(it -> it.send(new byte[8]));
           awaitAcceptance(cluster, laggards, 1);
-
-          // BlockReader keeps the messages of the last block that it has decompressed.
-          long decompressedBytes = Integer.BYTES + Member.MAX_MESSAGE_BYTES;
-          cluster.runFor(Duration.ofSeconds(4));
-          assertThat(listMembersOfHost(cluster, 2))
-              .filteredOn(SimulatedMember::isActive)
-              .extracting(it -> it.getProcess().getRetainedBytes())
-              .as("retained bytes once the unloaded blocks are stable")
-              .isNotEmpty()
-              .isSubsetOf(0L, decompressedBytes);
         });
   }
 
@@ -218,7 +210,7 @@ class SharedMemoryDeadlockTest {
         1,
         ClusterSettings.of(48).withHostCount(16),
         cluster -> {
-          fillDirectories(cluster, 16);
+          shrinkLogs(cluster, 16);
           cluster.runFor(Duration.ofMillis(500));
           var network = cluster.getWorld().getNetwork();
           network.setConditions(FAST_NETWORK);
@@ -242,7 +234,7 @@ class SharedMemoryDeadlockTest {
         ClusterSettings.of(42).withHostCount(3),
         cluster -> {
           SimulatedMember follower = cluster.getMembers().get(38);
-          fillDirectories(cluster, 1);
+          shrinkLogs(cluster, 1);
           cluster.runFor(Duration.ofMillis(500));
           List<SimulatedMember> survivors = new ArrayList<>(sendLargeMessages(cluster));
           survivors.remove(follower);
@@ -257,25 +249,23 @@ class SharedMemoryDeadlockTest {
   }
 
   @Test
-  void successorOfTheLeaderOrdersLittleUntilAFullNodeReports() {
+  void nodeWithASmallLogKeepsUpWithASuccessorOfTheLeaderThatItReachesLate() {
     SharedMemoryScripts.assertPasses(
         1,
         ClusterSettings.of(42).withHostCount(3),
         cluster -> {
-          SimulatedMember observer = cluster.getMembers().get(1);
+          cluster.forbidEvictions();
           SimulatedMember fullDelegate = cluster.getMembers().get(2);
-          fillDirectories(cluster, 1);
+          shrinkLogs(cluster, 1);
           cluster.runFor(Duration.ofMillis(500));
           cluster.getFaults().pause(cluster.getMembers().get(38), Duration.ofSeconds(1));
           List<SimulatedMember> senders = sendLargeMessages(cluster);
           cluster.runFor(Duration.ofMillis(500));
-          long index = observer.getApplication().getLastIndex();
 
           cluster.getWorld().getNetwork().setExtraDelay(fullDelegate.getIndex(), 300_000_000);
           cluster.getFaults().pause(Scripts.getLeader(cluster), Duration.ofMillis(300));
           cluster.runFor(Duration.ofMillis(300));
 
-          assertThat(observer.getApplication().getLastIndex() - index).isLessThanOrEqualTo(3);
           cluster.getWorld().getNetwork().setExtraDelay(fullDelegate.getIndex(), 0);
           awaitAcceptance(cluster, senders, 1);
         });
@@ -309,9 +299,6 @@ class SharedMemoryDeadlockTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "H4: the leader orders nothing for a full node until it has evicted the holder",
-      failure = "Expecting actual: (\\d+)L to be greater than: \\1L")
   void pausedFollowerOfAFullMinorityNodeDelaysNoOtherHost() {
     runWithFullMinorityNode(
         cluster -> {
@@ -330,7 +317,7 @@ class SharedMemoryDeadlockTest {
         1,
         ClusterSettings.of(9).withHostCount(3),
         cluster -> {
-          fillDirectories(cluster, 1);
+          shrinkLogs(cluster, 1);
           cluster.getWorkload().start(new Workload.Settings(300, 1, 1, 200_000, 0, 0));
           cluster.runFor(Duration.ofSeconds(1));
           cluster.getFaults().pause(cluster.getMembers().getLast(), Duration.ofMinutes(1));
@@ -350,22 +337,12 @@ class SharedMemoryDeadlockTest {
           for (int index = 1; index <= leaverCount; index++) {
             cluster.getFaults().leave(cluster.getMembers().get(2 * index));
           }
+          shrinkLogs(cluster, 1);
           cluster.runFor(Duration.ofMillis(1060));
           cluster.getWorld().getNetwork().setConditions(FAST_NETWORK);
 
-          fillDirectories(cluster, 1);
           script.accept(cluster);
         });
-  }
-
-  /** Fills the directories of the last {@code hostCount} hosts. */
-  private static void fillDirectories(Cluster cluster, int hostCount) {
-    for (SimulatedMember member : cluster.getMembers()) {
-      int hostIndex = member.getIndex() % cluster.getSettings().hostCount();
-      if (hostIndex >= cluster.getSettings().hostCount() - hostCount) {
-        cluster.getWorld().findNode(member.getSelf().id()).ifPresent(node -> node.setFull(true));
-      }
-    }
   }
 
   private static List<SimulatedMember> sendLargeMessages(Cluster cluster) {

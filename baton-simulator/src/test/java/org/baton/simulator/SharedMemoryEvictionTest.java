@@ -41,7 +41,8 @@ class SharedMemoryEvictionTest {
             cluster
                 .getWorld()
                 .findNode(member.getSelf().id())
-                .ifPresent(node -> node.setFull(random.nextBoolean(0.7)));
+                .filter(_ -> random.nextBoolean(0.7))
+                .ifPresent(node -> node.setLogCapacityBytes(SharedMemoryScripts.SMALL_LOG_BYTES));
           }
           int maxPayloadBytes = random.choose(List.of(50_000, 300_000, Member.MAX_MESSAGE_BYTES));
           cluster

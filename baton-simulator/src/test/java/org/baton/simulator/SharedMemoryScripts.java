@@ -19,6 +19,9 @@ final class SharedMemoryScripts {
   static final NetworkConditions FAST_NETWORK =
       new NetworkConditions(50_000, 0, 2_000_000_000, 0, 0, 0, false);
 
+  /** Less than the smallest real log. 8 MiB of it are the reserve. */
+  static final long SMALL_LOG_BYTES = 40 << 20;
+
   private SharedMemoryScripts() {}
 
   static void assertPasses(long seed, ClusterSettings settings, Consumer<Cluster> script) {
@@ -33,6 +36,15 @@ final class SharedMemoryScripts {
                 script);
 
     assertThat(outcome.violations()).as("violations with seed %d", seed).isEmpty();
+  }
+
+  /** Gives the last {@code hostCount} hosts small logs. Their next statuses report that. */
+  static void shrinkLogs(Cluster cluster, int hostCount) {
+    int allHostCount = cluster.getSettings().hostCount();
+    cluster.getMembers().stream()
+        .filter(member -> member.getIndex() % allHostCount >= allHostCount - hostCount)
+        .flatMap(member -> cluster.getWorld().findNode(member.getSelf().id()).stream())
+        .forEach(node -> node.setLogCapacityBytes(SMALL_LOG_BYTES));
   }
 
   static InProcessNode getFirstNode(Cluster cluster) {

@@ -59,7 +59,11 @@ class UnloadedBlocksJoinerTest {
             restartJoiner(cluster);
           }
           long nodeId = holders.getFirst().getSelf().id();
-          cluster.getWorld().findNode(nodeId).orElseThrow().setFull(true);
+          cluster
+              .getWorld()
+              .findNode(nodeId)
+              .orElseThrow()
+              .setLogCapacityBytes(SharedMemoryScripts.SMALL_LOG_BYTES);
           for (int index = 0; index < 4; index++) {
             victims.forEach(it -> it.send(new byte[Member.MAX_MESSAGE_BYTES]));
           }

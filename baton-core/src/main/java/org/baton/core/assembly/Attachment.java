@@ -1,14 +1,11 @@
 package org.baton.core.assembly;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.baton.api.Peer;
-import org.baton.api.Termination;
 import org.baton.core.member.attachment.Follower;
 import org.baton.core.member.attachment.FollowerLinks;
 import org.baton.core.member.attachment.MemberPort;
@@ -22,7 +19,6 @@ import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.LogReader;
 import org.baton.core.memory.NodeCache;
 import org.baton.core.memory.NodeMemory;
-import org.baton.core.node.stream.UnloadedBlocks;
 import org.baton.core.platform.Platform;
 import org.baton.core.service.NodeChoice;
 import org.baton.core.service.NodeRequest;
@@ -156,7 +152,7 @@ final class Attachment {
   void runOnce() {
     Follower current = follower;
     if (current != null && !delegation.isDelegate()) {
-      current.consumeOnProtocolThread();
+      current.consumeOnProtocolThread(local.turnBudget());
     }
     delegation.runOnce();
     links.updateStandbyLinks(delegation.isDelegate());
@@ -177,7 +173,8 @@ final class Attachment {
 
   /**
    * Gives up as much of the shared memory as possible at the termination, because a callback that
-   * does not return would postpone {@link #close} for good. A large backlog is dropped.
+   * does not return would postpone {@link #close} for good. The backlog lasts until the log needs
+   * its space.
    */
   void releaseSharedMemory() {
     Follower current = follower;
@@ -186,10 +183,6 @@ final class Attachment {
     }
     delegation.closeWriter();
     current.stopReading();
-    if (port.backlog().getUnconsumedBytes() > requireNonNull(memory).getLogCapacityBytes() / 32) {
-      port.backlog().dropSlots(Long.MAX_VALUE);
-      current.getPins().releaseBacklog();
-    }
   }
 
   /** Ends the validity of every slot. The delivery thread calls it after the termination. */
@@ -220,9 +213,7 @@ final class Attachment {
     memory = opened;
     consumer.setNodeId(opened.getNodeId());
     if (opened.isShared()) {
-
-      // Future slots may refer to the oldest record.
-      LogReader reader = opened.openReader(opened.getState().start());
+      LogReader reader = opened.openReader();
       if (reader == null) {
         selectNode(0);
         return;
@@ -232,14 +223,13 @@ final class Attachment {
               platform,
               opened,
               reader,
-              new UnloadedBlocks(local, opened),
               consumer,
               port,
-              () -> lifecycle.runGuarded(() -> onLogLost(opened)));
+              () -> lifecycle.runGuarded(() -> onNodeSilent(opened)));
     }
     Follower current = follower;
     if (current != null) {
-      port.backlog().setMemory(slot -> current.getPins().pinSlot(slot)::close);
+      port.backlog().setMemory(current.getPins());
     }
     if (opened.getNodeId() == local.self().id()) {
       delegation.createNode(opened, Optional.ofNullable(current));
@@ -281,16 +271,9 @@ final class Attachment {
     }
   }
 
-  private void onLogLost(NodeMemory lost) {
-    if (!lost.equals(memory)) {
-      return;
-    }
-    if (!consumer.hasEntered()) {
+  private void onNodeSilent(NodeMemory silent) {
+    if (silent.equals(memory) && !consumer.hasEntered()) {
       abandonNode();
-    } else if (!requireNonNull(follower).fetchRecords()) {
-      lifecycle.depart(
-          new Termination(
-              Termination.Cause.EVICTED, "it was silent until its node had discarded the log"));
     }
   }
 

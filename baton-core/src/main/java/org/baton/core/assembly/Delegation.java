@@ -12,7 +12,6 @@ import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.node.stream.NodeLog;
-import org.baton.core.node.stream.UnloadedBlocks;
 import org.baton.core.service.DelegatePort;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.stack.HandlerGuard;
@@ -121,19 +120,11 @@ final class Delegation {
       return;
     }
     current.node().flushFrames();
-    for (StreamRecord record : records) {
-      if (record instanceof StreamRecord.Executed executed) {
-        executed.slot().setLogPosition(log.getWriter().getEnd());
-        if (log.isEnabled()) {
-          current.follower().orElseThrow().attachPackedRuns(executed.slot());
-        }
-      }
-      consumer.accept(record, startNanos);
+    if (current.follower().isPresent()) {
+      current.follower().get().consumeOwnRecords(records, log.getWriter().getState(), startNanos);
+    } else {
+      records.forEach(record -> consumer.accept(record, startNanos));
     }
-    current
-        .follower()
-        .ifPresent(
-            it -> it.skipRecords(log.getWriter().getEnd(), log.getFloorPosition(), startNanos));
     if (current.node().isResignationDue()) {
       LOG.warn("{} resigns as the delegate, because a module has failed on it", local.self());
       log.getWriter().resign();
@@ -174,11 +165,7 @@ final class Delegation {
   }
 
   private NodeStack startTerm(NodeMemory memory, LogWriter writer, Optional<Follower> follower) {
-    UnloadedBlocks unloadedBlocks =
-        follower
-            .map(Follower::getUnloadedBlocks)
-            .orElseGet(() -> new UnloadedBlocks(local, memory));
-    NodeLog log = new NodeLog(memory, writer, unloadedBlocks, local.counters());
+    NodeLog log = new NodeLog(memory, writer, local.counters());
     var delegate =
         new DelegatePort(
             local.self().id(),

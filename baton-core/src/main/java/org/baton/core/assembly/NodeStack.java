@@ -15,6 +15,7 @@ import org.baton.core.node.failover.FailoverModule;
 import org.baton.core.node.flow.FlowModule;
 import org.baton.core.node.health.HealthInspector;
 import org.baton.core.node.health.HealthModule;
+import org.baton.core.node.health.UndurableLimit;
 import org.baton.core.node.liveness.LivenessModule;
 import org.baton.core.node.log.ReplicatedLog;
 import org.baton.core.node.order.EndorserModule;
@@ -63,6 +64,7 @@ public final class NodeStack {
   private final StreamPublisher stream;
   private final BlockStoreModule store;
   private final DeliveryModule delivery;
+  private final DurabilityModule durability;
   private final OutboxModule outbox;
   private final HealthModule health;
   private final FailoverModule failover;
@@ -121,7 +123,14 @@ public final class NodeStack {
             context -> new ReplacementModule(context, local, services, frames));
     stack.install(FixedModule.RELAY, context -> new RelayModule(context, local));
     stack.install(FixedModule.ENDORSER, context -> new EndorserModule(context, local));
-    DurabilityModule durability = stack.install(FixedModule.DURABILITY, DurabilityModule::new);
+    durability =
+        stack.install(
+            FixedModule.DURABILITY,
+            context -> {
+              var module = new DurabilityModule(context);
+              context.subscribe(Group.SERVICE, new UndurableLimit(context));
+              return module;
+            });
     stack.install(
         FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));
     recovery =
@@ -151,7 +160,8 @@ public final class NodeStack {
   /** Runs the stack until it is idle, and returns the records that the next commit publishes. */
   public List<StreamRecord> runOnce() {
     log.beginTurn(store);
-    if (log.getWriter().pollSignal()) {
+    boolean isSignalled = log.getWriter().pollSignal();
+    if (isSignalled) {
       stack.advanceClock();
       members.pollFollowers(outbox::addRun);
     }
@@ -159,25 +169,24 @@ public final class NodeStack {
     if (isDeposed()) {
       return List.of();
     }
-    log.forgetReleasedBlocks(store);
-    log.releaseUnloadedBlocks(delivery.getStableSlot());
-    if (log.isEnabled() && delivery.getEpochStart().isPresent()) {
-      if (log.pollDiscardDue()) {
-        discardUncutBlocks();
-        // A node that lags may need this memory to reach the checkpoint that frees it.
-        delivery.releaseBlocks(replicatedLog.findPendingStableSlot());
-        if (log.isSlotBlocked()) {
-          // The group may need this node's vote to evict the node for which it retains blocks.
-          log.unloadBlocks(delivery.collectPublishedBlockIds(), delivery.getPublishedSlot(), store);
-        }
-      }
-      recovery.saveChanges();
-    } else {
-      recovery.discard();
+    boolean hasEntered = delivery.getEpochStart().isPresent();
+    if (isSignalled && hasEntered && log.isResumeRequested()) {
+      stream.publish(delivery.describeJump(durability.getLastArchivedSlot()));
     }
     network.publishChangedLinks(stream);
     delivery.markPublished();
-    return stream.takeRecords();
+    List<StreamRecord> records = stream.takeRecords();
+    log.endStream(store);
+    if (log.isEnabled() && hasEntered) {
+      if (log.isCompactionDue()) {
+        discardUncutBlocks();
+      }
+      log.truncate(recovery.saveChanges());
+    } else {
+      recovery.discard();
+      log.truncate(Long.MAX_VALUE);
+    }
+    return records;
   }
 
   /** A deposed delegate abandons its turn, whose commit would fail. */

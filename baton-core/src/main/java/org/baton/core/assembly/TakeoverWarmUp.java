@@ -11,7 +11,6 @@ import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.node.stream.NodeLog;
-import org.baton.core.node.stream.UnloadedBlocks;
 import org.baton.core.service.DelegatePort;
 import org.baton.core.service.MemberReport;
 import org.baton.core.service.ModuleLibrary;
@@ -59,8 +58,7 @@ public final class TakeoverWarmUp {
   private static void runTerm(
       LocalMember local, DelegatePort port, NodeMemory memory, Consumer<NodeStack> start) {
     try (LogWriter writer = requireNonNull(memory.tryTakeOver(memory.getState().term()))) {
-      NodeLog log =
-          new NodeLog(memory, writer, new UnloadedBlocks(local, memory), local.counters());
+      NodeLog log = new NodeLog(memory, writer, local.counters());
       NodeStack node = new NodeStack(local, port, log, new HandlerGuard());
       start.accept(node);
       for (int turn = 0; turn < TURN_COUNT; turn++) {

@@ -366,24 +366,14 @@ public final class Block {
     return new Block(smallest, smallest.nioBuffer().slice());
   }
 
-  /** Returns the smallest form at hand without a copy. Its buffer is read-only. */
-  public Block viewSmallestForm() {
-    ByteBuf smallest = Objects.requireNonNullElse(compressedBytes, bytes).asReadOnly();
-    return new Block(smallest, smallest.nioBuffer().slice());
+  /** Returns the bytes of the smallest form at hand, without a copy. */
+  public ByteBuffer sliceSmallestForm() {
+    return Objects.requireNonNullElse(compressedBytes, bytes).nioBuffer().slice();
   }
 
   /** Keeps a block of the store valid until one more {@link #release}. Thread-safe. */
   public void retain() {
     bytes.retain();
-  }
-
-  /** Returns this block, or a copy if it is a result of {@link #viewSmallestForm}. */
-  public Block copyIfView(ByteBufAllocator allocator) {
-    if (!bytes.isReadOnly()) {
-      return this;
-    }
-    ByteBuf copy = allocator.buffer(getByteCount()).writeBytes(sliceBytes());
-    return new Block(copy, copy.nioBuffer().slice());
   }
 
   public void release() {

@@ -54,7 +54,7 @@ record Head(long word, NodeState state, long lastSegmentAddress) {
             region.getWord(first + 2),
             region.getWord(first + 3),
             region.getWord(first + 4),
-            region.getWord(first + 5) != 0);
+            region.getWord(first + 5));
     return new Head(word, state, region.getWord(first + 6));
   }
 
@@ -64,8 +64,8 @@ record Head(long word, NodeState state, long lastSegmentAddress) {
     region.setWord(first + 1, state.delegateId());
     region.setWord(first + 2, state.start());
     region.setWord(first + 3, state.checkpoint());
-    region.setWord(first + 4, state.end());
-    region.setWord(first + 5, state.isClosed() ? 1 : 0);
+    region.setWord(first + 4, state.floor());
+    region.setWord(first + 5, state.end());
     region.setWord(first + 6, lastSegmentAddress);
   }
 

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -49,9 +48,7 @@ public final class InProcessNode {
       new long[Math.ceilDiv(NodeRegion.WORD_COUNT, PAGE_WORDS)][];
   private final TreeMap<Long, Entry> entries = new TreeMap<>();
   private final Map<Integer, Region> regionsBySlot = new HashMap<>();
-  private final BitSet allocatedChunks = new BitSet();
-  private volatile boolean isFull;
-  private volatile long logCapacityBytes = Long.MAX_VALUE / 2;
+  private volatile long logBytes = NodeRegion.DEFAULT_LOG_BYTES;
 
   /**
    * Creates a shared node, whose members all read {@code clock}. Without an {@code interner} for
@@ -91,17 +88,19 @@ public final class InProcessNode {
     return NodeMemory.isAttachable(openRegion(NodeThread.NONE));
   }
 
-  /** Makes allocations fail, as on a full file system. */
-  public void setFull(boolean value) {
-    isFull = value;
+  /**
+   * Sets the size of the log. If that is 0, no second member can attach. A script may also resize a
+   * log that is allocated, before it puts load on the node.
+   */
+  public synchronized void setLogCapacityBytes(long byteCount) {
+    logBytes = byteCount;
+    NodeRegion region = openRegion(NodeThread.NONE);
+    if (region.getWord(Layout.LOG_CHUNK_COUNT) > 0) {
+      region.setWord(Layout.LOG_CHUNK_COUNT, byteCount / chunkBytes);
+    }
   }
 
-  /** Stands for a small file system. */
-  public void setLogCapacityBytes(long byteCount) {
-    logCapacityBytes = byteCount;
-  }
-
-  /** Returns the size of the entries that have not been overwritten or deallocated. */
+  /** Returns the size of the entries that have not been overwritten. */
   public synchronized long countStoredBytes() {
     return entries.values().stream().mapToLong(entry -> entry.body().capacity()).sum();
   }
@@ -117,16 +116,6 @@ public final class InProcessNode {
       wordPages[index / PAGE_WORDS] = page;
     }
     return page;
-  }
-
-  /** The result is empty for the data of a slot. */
-  private BitSet selectChunks(long address, long byteCount) {
-    long offset = address - Layout.getChunkAddress(0, chunkBytes);
-    BitSet chunks = new BitSet();
-    if (offset >= 0) {
-      chunks.set((int) (offset / chunkBytes), (int) ((offset + byteCount) / chunkBytes));
-    }
-    return chunks;
   }
 
   private synchronized Entry getEntry(long address) {
@@ -174,12 +163,11 @@ public final class InProcessNode {
     }
 
     @Override
-    public long readFreeBytes() {
-      synchronized (InProcessNode.this) {
-        return isFull
-            ? 0
-            : Math.max(logCapacityBytes - (long) allocatedChunks.cardinality() * chunkBytes, 0);
+    public long computeLogBytes() throws IOException {
+      if (logBytes == 0) {
+        throw new IOException("the host has no memory for a log");
       }
+      return logBytes;
     }
 
     @Override
@@ -217,24 +205,8 @@ public final class InProcessNode {
 
     @Override
     public boolean allocate(long address, long byteCount) {
-      BitSet chunks = selectChunks(address, byteCount);
-      synchronized (InProcessNode.this) {
-        chunks.andNot(allocatedChunks);
-        if ((long) chunks.cardinality() * chunkBytes > readFreeBytes()) {
-          return false;
-        }
-        allocatedChunks.or(chunks);
-        thread.onAllocated((long) chunks.cardinality() * chunkBytes);
-        return true;
-      }
-    }
-
-    @Override
-    public void deallocate(long address, long byteCount) {
-      synchronized (InProcessNode.this) {
-        removeEntries(address, byteCount);
-        allocatedChunks.andNot(selectChunks(address, byteCount));
-      }
+      thread.onAllocated(byteCount);
+      return true;
     }
 
     @Override

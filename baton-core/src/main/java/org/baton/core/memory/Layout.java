@@ -9,7 +9,7 @@ final class Layout {
   static final int DELEGATE_SIGNAL = CACHE_LINE_WORDS;
   static final int SLOT_COUNT = 2 * CACHE_LINE_WORDS;
   static final int ATTACH_COUNT = SLOT_COUNT + 1;
-  static final int LOG_CAPACITY = SLOT_COUNT + 2;
+  static final int LOG_CHUNK_COUNT = SLOT_COUNT + 2;
   private static final int NODE_WORDS = 3 * CACHE_LINE_WORDS;
 
   // The words of a slot. The delegate polls only the first cache line.
@@ -18,15 +18,17 @@ final class Layout {
   static final int ACKNOWLEDGED = 2;
   static final int REPORT_VERSION = 3;
   static final int RING_END = 4;
+  static final int RESUME_POSITION = 5;
+  static final int BACKLOG_POSITION = 6;
   static final int RING_START = CACHE_LINE_WORDS;
   static final int PINS = 2 * CACHE_LINE_WORDS;
   static final int STATES = 3 * CACHE_LINE_WORDS;
   static final int STATE_WORDS = CACHE_LINE_WORDS;
   private static final int SLOT_WORDS = STATES + 2 * STATE_WORDS;
 
-  static final int CHUNK_COUNT = 16_384;
+  static final int MAX_CHUNK_COUNT = 16_384;
   static final int CHUNK_TAGS = NODE_WORDS + NodeRegion.MAX_SLOT_COUNT * SLOT_WORDS;
-  static final int WORD_COUNT = CHUNK_TAGS + CHUNK_COUNT;
+  static final int WORD_COUNT = CHUNK_TAGS + MAX_CHUNK_COUNT;
 
   // The data of a slot: its ring, and two reports.
   static final int ENTRY_HEADER_BYTES = Long.BYTES;

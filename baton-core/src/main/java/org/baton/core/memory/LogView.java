@@ -1,10 +1,13 @@
 package org.baton.core.memory;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * A pinned range of the node's log, whose records stay intact whatever other members do. One thread
@@ -28,6 +31,9 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
   private volatile long start;
   private long end;
 
+  /** {@link #segments} covers the records up to this position, which may lie after the view. */
+  private long loadedEnd;
+
   // A range of positions in one segment, and the difference between their addresses and them.
   private long cachedStart;
   private long cachedEnd;
@@ -37,8 +43,7 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
     this.memory = memory;
     this.region = pin.region();
     this.pin = pin;
-    start = position;
-    end = position;
+    resetRange(position);
   }
 
   /** Returns the position of the first readable record. */
@@ -80,7 +85,7 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
     }
   }
 
-  final boolean isOpen() {
+  public final boolean isOpen() {
     return start != Pin.UNUSED;
   }
 
@@ -93,17 +98,37 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
     }
   }
 
-  /** Extends the view to the end of {@code head}. The pin already protects that range. */
-  final void loadSegments(Head head) {
+  /** Makes this an empty view at {@code position}. */
+  final void resetRange(long position) {
+    segments.clear();
+    start = position;
+    end = position;
+    loadedEnd = position;
+  }
+
+  /**
+   * Finds the segments up to the end of {@code head}, from the last one backwards. It stops and
+   * returns false once {@code isIntact}, which follows each read of a segment, is false.
+   */
+  final boolean loadSegments(Head head, BooleanSupplier isIntact) {
     long address = head.lastSegmentAddress();
-    for (long position = head.state().end(); position > end; ) {
+    for (long position = head.state().end(); position > loadedEnd; ) {
       position = region.readHeader(address);
-      addSegment(position, address);
-      if (position > end) {
-        address = region.readBody(address, Long.BYTES).getLong(0);
+      long previousAddress = region.readBody(address, Long.BYTES).getLong(0);
+      VarHandle.acquireFence();
+      if (!isIntact.getAsBoolean()) {
+        return false;
       }
+      addSegment(position, address);
+      address = previousAddress;
     }
-    end = head.state().end();
+    loadedEnd = head.state().end();
+    return true;
+  }
+
+  /** Returns the first start of a segment from {@code position} on, or the end of the last one. */
+  final long findSegmentBoundary(long position) {
+    return requireNonNullElse(segments.ceilingKey(position), loadedEnd);
   }
 
   final void addSegment(long position, long address) {

@@ -6,19 +6,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The log as the holder of one term sees it: all published records, and those that it has appended
- * since. A deposed writer can go on appending and reading, but nobody else sees the result.
+ * The log as the holder of one term sees it. Until its first commit it can read the records from
+ * the checkpoint on, and then only those that it has yet to commit, so a stopped delegate pins no
+ * history. A deposed writer can go on appending and reading, but nobody else sees the result.
  */
 public final class LogWriter extends LogView {
   /** A record continues in the next chunk if it would otherwise waste this part of a chunk. */
   private static final int MAX_WASTE_DIVISOR = 8;
-
-  /** One reserved chunk for the next records of the protocol, and one for a successor's segment. */
-  private static final int MIN_FREE_RESERVED_CHUNK_COUNT = 2;
 
   private static final long NO_ADDRESS = -1;
 
@@ -26,6 +23,7 @@ public final class LogWriter extends LogView {
   private Head head;
   private long nextStart;
   private long nextCheckpoint;
+  private long nextFloor;
   private long segmentAddress;
   private long appendAddress;
 
@@ -33,22 +31,21 @@ public final class LogWriter extends LogView {
   private long remainingSegmentBytes;
 
   /** The chunk in which the last record ends. */
-  private int segmentChunkIndex = Layout.CHUNK_COUNT;
+  private int segmentChunkIndex = Layout.MAX_CHUNK_COUNT;
 
   /** The last segment's header lies in an earlier chunk, which may be reused first. */
   private boolean needsNewSegment;
 
-  /** The start of the log from which it is worth looking for idle chunks again. */
-  private long nextDeallocationStart;
-
   LogWriter(NodeMemory memory, Pin pin, Head head) {
-    super(memory, pin, head.state().start());
+    super(memory, pin, pin.getStart());
     this.head = head;
     allocator = new ChunkAllocator(region, pin);
     nextStart = head.state().start();
     nextCheckpoint = head.state().checkpoint();
     segmentAddress = head.lastSegmentAddress();
-    loadSegments(head);
+    nextFloor = head.state().floor();
+    loadSegments(head, () -> true);
+    setEnd(head.state().end());
   }
 
   /** Returns the state of this writer's takeover or last successful commit. */
@@ -72,7 +69,7 @@ public final class LogWriter extends LogView {
       throw new UncheckedIOException(
           new IOException(
               "the node's memory has no space for a record of %d bytes; its log holds %d bytes"
-                  .formatted(byteCount, getEnd() - getStart())));
+                  .formatted(byteCount, getEnd() - getLogStart())));
     }
     return position;
   }
@@ -88,42 +85,13 @@ public final class LogWriter extends LogView {
    */
   public void padShortLog(int type) {
     int byteCount = (int) remainingSegmentBytes - SEGMENT_HEADER_BYTES - Layout.ENTRY_HEADER_BYTES;
-    if (!isUsingReserve() && byteCount > 0 && getEnd() - getStart() < region.getChunkBytes()) {
+    if (!isUsingReserve() && byteCount > 0 && getEnd() - getLogStart() < region.getChunkBytes()) {
       append(type, byteCount, _ -> {});
     }
   }
 
-  /**
-   * Also sets {@link NodeMemory#getLogCapacityBytes}. {@code isMember} tells who is still in the
-   * group.
-   */
-  public LogSpace measureSpace(LongPredicate isMember) {
-    LogSpace space =
-        allocator.measureSpace(
-            getStart(),
-            slotIndex ->
-                !isMember.test(region.getWord(Layout.getSlotWord(slotIndex, Layout.MEMBER_ID))));
-    region.setWord(Layout.LOG_CAPACITY, space.getCapacityBytes());
-    return space;
-  }
-
-  /** Tells whether the last record lies in the reserved memory. */
-  public boolean isUsingReserve() {
-    return segmentChunkIndex < ChunkAllocator.RESERVED_CHUNK_COUNT;
-  }
-
-  /** Tells whether a chunk beyond the reserved memory is available. Appends nothing. */
-  public boolean hasUnreservedSpace() {
-    return allocator.hasUnreservedChunk(getStart());
-  }
-
-  /**
-   * Returns the size of the free reserved memory beyond {@link #MIN_FREE_RESERVED_CHUNK_COUNT}
-   * chunks. Appends nothing.
-   */
-  public long measureSpareReserveBytes() {
-    int spareCount = allocator.countFreeReservedChunks(getStart()) - MIN_FREE_RESERVED_CHUNK_COUNT;
-    return (long) Math.max(spareCount, 0) * region.getChunkBytes();
+  public LogSpace measureSpace() {
+    return allocator.measureSpace(getLogStart());
   }
 
   /** Sets {@link NodeState#checkpoint} with the next commit. */
@@ -131,9 +99,14 @@ public final class LogWriter extends LogView {
     nextCheckpoint = position;
   }
 
+  /** Sets {@link NodeState#floor} with the next commit. */
+  public void setFloor(long position) {
+    nextFloor = position;
+  }
+
   /**
-   * Gives up the records before {@code position} with the next successful commit. Readers keep
-   * those that are in their views already.
+   * Gives up the records before {@code position} with the next successful commit, which raises the
+   * floor to at least that. Members keep those that they have pinned.
    */
   public void truncate(long position) {
     if (position > getEnd()) {
@@ -148,24 +121,19 @@ public final class LogWriter extends LogView {
    */
   public boolean commit() {
     NodeState state = head.state();
-    if (getEnd() == state.end()
-        && nextStart == state.start()
-        && nextCheckpoint == state.checkpoint()) {
-      return !isDeposed();
-    }
-    NodeState next =
-        new NodeState(state.term(), state.delegateId(), nextStart, nextCheckpoint, getEnd(), false);
-    Head published = isOpen() ? memory.publish(head, next, segmentAddress) : null;
-    if (published == null) {
+    long floor = Math.max(nextFloor, nextStart);
+    var next =
+        new NodeState(state.term(), state.delegateId(), nextStart, nextCheckpoint, floor, getEnd());
+    if (!next.equals(state)) {
+      Head published = isOpen() ? memory.publish(head, next, segmentAddress) : null;
+      if (published == null) {
+        return false;
+      }
+      head = published;
+    } else if (isDeposed()) {
       return false;
     }
-    head = published;
-    if (nextStart > state.start()) {
-      advanceStart(nextStart);
-      if (nextStart >= nextDeallocationStart && !allocator.deallocateIdleChunks(nextStart)) {
-        nextDeallocationStart = nextStart + region.getChunkBytes();
-      }
-    }
+    advanceStart(getEnd());
     return true;
   }
 
@@ -255,14 +223,22 @@ public final class LogWriter extends LogView {
                 segmentChunkIndex + 1,
                 Math.ceilDiv(segmentBytes - (int) tailBytes, chunkBytes),
                 position + tailBytes,
-                getStart()))) {
+                getLogStart()))) {
       return appendAddress;
     }
     int first =
-        allocator.claim(Math.ceilDiv(segmentBytes, chunkBytes), position, getStart(), reserve);
+        allocator.claim(Math.ceilDiv(segmentBytes, chunkBytes), position, getLogStart(), reserve);
     return first == ChunkAllocator.NO_CHUNK
         ? NO_ADDRESS
         : Layout.getChunkAddress(first, chunkBytes);
+  }
+
+  private long getLogStart() {
+    return head.state().start();
+  }
+
+  private boolean isUsingReserve() {
+    return segmentChunkIndex < ChunkAllocator.RESERVED_CHUNK_COUNT;
   }
 
   private void linkSegment(long address) {

@@ -48,19 +48,24 @@ public final class MemberSlot {
     return isOwner() ? position : 0;
   }
 
-  /** Returns the lowest start of the member's readers, or Long.MAX_VALUE if it has none. */
-  public long getReleasedPosition() {
-    long position = Pin.UNUSED;
-    for (int index = Pin.FIRST_READER_INDEX; index < Pin.COUNT_PER_SLOT; index++) {
-      position = Math.min(position, new Pin(region, slotIndex, index).getStart());
-    }
-    return isAlive() ? position : Pin.UNUSED;
+  /**
+   * Returns the lowest position from {@code minPosition} on that the member has yet to read or to
+   * deliver, or Long.MAX_VALUE. If it needs a lower one, it is overrun for that purpose.
+   */
+  public long findRequiredPosition(long minPosition) {
+    Pin reader = new Pin(region, slotIndex, Pin.READER_INDEX);
+    long readPosition = reader.getEnd();
+    long backlogPosition = get(Layout.BACKLOG_POSITION);
+    long position =
+        Math.min(
+            reader.isUsed() && readPosition >= minPosition ? readPosition : Long.MAX_VALUE,
+            backlogPosition >= minPosition ? backlogPosition : Long.MAX_VALUE);
+    return isAlive() ? position : Long.MAX_VALUE;
   }
 
-  /** Tells whether the member has closed its reader, and so needs only what it has pinned. */
-  public boolean hasStoppedReading() {
-    return getAcknowledgedPosition() > 0
-        && !new Pin(region, slotIndex, Pin.FIRST_READER_INDEX).isUsed();
+  /** Returns the last argument of {@link NodeMemory#setResumePosition}. */
+  public long getResumePosition() {
+    return get(Layout.RESUME_POSITION);
   }
 
   /** Returns a number that changes with each report, and is 0 before the first. */
@@ -99,6 +104,8 @@ public final class MemberSlot {
     set(Layout.MEMBER_ID, 0);
     set(Layout.HEARTBEAT, region.getHostNanos());
     set(Layout.ACKNOWLEDGED, 0);
+    set(Layout.RESUME_POSITION, NodeMemory.NO_POSITION);
+    set(Layout.BACKLOG_POSITION, NodeMemory.NO_POSITION);
     set(Layout.REPORT_VERSION, 0);
     ring.clear();
     for (int index = 0; index < Pin.COUNT_PER_SLOT; index++) {

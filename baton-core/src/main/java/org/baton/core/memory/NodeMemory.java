@@ -58,11 +58,10 @@ public final class NodeMemory implements AutoCloseable {
     }
   }
 
-  /** Returns false if the node of {@code region} is closed, or has no living member. */
+  /** Returns false if the node of {@code region} has no living member. */
   public static boolean isAttachable(NodeRegion region) {
-    return !Head.read(region).state().isClosed()
-        && IntStream.range(0, (int) region.getWord(Layout.SLOT_COUNT))
-            .anyMatch(region::isThreadAlive);
+    return IntStream.range(0, (int) region.getWord(Layout.SLOT_COUNT))
+        .anyMatch(region::isThreadAlive);
   }
 
   /** Returns a new view of the node's cache, whose first write goes to the cache's start. */
@@ -84,14 +83,9 @@ public final class NodeMemory implements AutoCloseable {
     return region.isShared();
   }
 
-  /**
-   * Returns the space for the log, as the delegate last measured it: what the rings, the reserve,
-   * other files and the pins of former members leave. It is {@link Long#MAX_VALUE} before the first
-   * measurement.
-   */
+  /** Returns the log's fixed size, or 0 until a second member attaches and so allocates the log. */
   public long getLogCapacityBytes() {
-    long capacityBytes = region.getWord(Layout.LOG_CAPACITY);
-    return capacityBytes == 0 ? Long.MAX_VALUE : capacityBytes;
+    return region.getWord(Layout.LOG_CHUNK_COUNT) * region.getChunkBytes();
   }
 
   /** Costs one read while the state is unchanged. */
@@ -160,51 +154,51 @@ public final class NodeMemory implements AutoCloseable {
   }
 
   /**
-   * Returns a view from the record at {@code position} to the published end, or null if the log was
-   * truncated beyond {@code position}. A member can have three open readers, including its {@link
-   * PinnedRecords}.
+   * Returns this member's view from {@link NodeState#floor} to the published end, or null if this
+   * attachment is closed.
    */
-  public synchronized @Nullable LogReader openReader(long position) {
+  public synchronized @Nullable LogReader openReader() {
     if (closed) {
       return null;
     }
-    if (position < 0 || position > getState().end()) {
-      throw new IllegalArgumentException("position " + position + " is outside " + getState());
+    LogReader reader = new LogReader(this, openPin(Pin.READER_INDEX, Pin.READER_INDEX + 1));
+    reader.skipToEnd();
+    return reader;
+  }
+
+  /** Returns an empty range. A member can have two {@link PinnedRecords} at a time. */
+  public synchronized PinnedRecords openPinnedRecords() {
+    return new PinnedRecords(this, pinRange(0, 0));
+  }
+
+  /** Pins a range of published records, or returns null if the log has given up its start. */
+  public synchronized @Nullable PinnedRecords tryPinRecords(long start, long end) {
+    if (closed && openPinCount == 0) {
+      return null;
     }
-    Pin pin = openPin(Pin.FIRST_READER_INDEX, Pin.COUNT_PER_SLOT);
-    pin.setRange(position, position);
-    LogReader reader = new LogReader(this, pin, position);
-    if (reader.refresh()) {
-      return reader;
+    Pin pin = pinRange(start, end);
+    // A writer publishes a start before it reads the pins, so one of the two sees the other.
+    if (getState().start() <= start) {
+      return new PinnedRecords(this, pin);
     }
-    reader.close();
+    closePin(pin);
     return null;
   }
 
   /**
-   * Pins a range that an open reader, or other {@link PinnedRecords}, of this member covers now.
-   */
-  public synchronized PinnedRecords pinRecords(long start, long end) {
-    Pin pin = openPin(Pin.FIRST_READER_INDEX + 1, Pin.COUNT_PER_SLOT);
-    pin.setRange(start, end);
-    return new PinnedRecords(this, pin);
-  }
-
-  /**
    * Deposes the holder of {@code expectedTerm}, and returns the writer of the next term. Returns
-   * null if the term has changed or the node is closed. This member's previous writer must be
-   * closed. Nobody is woken.
+   * null if the term has changed. This member's previous writer must be closed. Nobody is woken.
    */
   public synchronized @Nullable LogWriter tryTakeOver(long expectedTerm) {
     if (closed) {
       return null;
     }
-    Pin pin = openPin(Pin.WRITER_INDEX, Pin.FIRST_READER_INDEX);
+    Pin pin = openPin(Pin.WRITER_INDEX, Pin.READER_INDEX);
     for (Head head = readHead();
-        !closed && head.state().term() == expectedTerm && !head.state().isClosed();
+        !closed && head.state().term() == expectedTerm;
         head = readHead()) {
       NodeState next = head.state().withDelegate(expectedTerm + 1, self.getMemberId());
-      pin.setRange(next.start(), next.end());
+      pin.setRange(Math.max(next.start(), next.checkpoint()), next.end());
       Head published = publish(head, next, head.lastSegmentAddress());
       if (published != null) {
         return new LogWriter(this, pin, published);
@@ -214,19 +208,22 @@ public final class NodeMemory implements AutoCloseable {
     return null;
   }
 
-  /** Deposes the delegate for good. The log stays readable. */
-  public synchronized void closeNode() {
-    for (Head head = readHead(); !closed && !head.state().isClosed(); head = readHead()) {
-      publish(head, head.state().toClosed(), head.lastSegmentAddress());
-    }
-    wakeOtherMembers();
+  /** Sets {@link MemberSlot#getAcknowledgedPosition}. */
+  public void acknowledge(long position) {
+    setOwnWord(Layout.ACKNOWLEDGED, position);
   }
 
-  /** Sets {@link MemberSlot#getAcknowledgedPosition}. */
-  public synchronized void acknowledge(long position) {
-    if (!closed) {
-      self.set(Layout.ACKNOWLEDGED, position);
-    }
+  /** Asks the delegate to keep the records from {@code position} on, unless it needs the space. */
+  public void setBacklogPosition(long position) {
+    setOwnWord(Layout.BACKLOG_POSITION, position);
+  }
+
+  /**
+   * Asks the delegate for a record at or after {@code position} from which this member can resume
+   * the stream. {@link #NO_POSITION} withdraws the request.
+   */
+  public void setResumePosition(long position) {
+    setOwnWord(Layout.RESUME_POSITION, position);
   }
 
   /** Replaces this member's report, of at most {@link #MAX_REPORT_BYTES}. */
@@ -290,6 +287,18 @@ public final class NodeMemory implements AutoCloseable {
     closeRegionIfUnused();
   }
 
+  private synchronized void setOwnWord(int field, long value) {
+    if (!closed) {
+      self.set(field, value);
+    }
+  }
+
+  private Pin pinRange(long start, long end) {
+    Pin pin = openPin(Pin.READER_INDEX + 1, Pin.COUNT_PER_SLOT);
+    pin.setRange(start, end);
+    return pin;
+  }
+
   private Pin openPin(int fromIndex, int toIndex) {
     for (int index = fromIndex; index < toIndex; index++) {
       Pin pin = new Pin(region, slotIndex, index);
@@ -299,8 +308,7 @@ public final class NodeMemory implements AutoCloseable {
       }
     }
     throw new IllegalStateException(
-        "a member can have only %d open %s"
-            .formatted(toIndex - fromIndex, fromIndex == Pin.WRITER_INDEX ? "writer" : "readers"));
+        "the pins from %d to %d of this member are in use".formatted(fromIndex, toIndex - 1));
   }
 
   private void closeRegionIfUnused() {
@@ -310,16 +318,14 @@ public final class NodeMemory implements AutoCloseable {
   }
 
   private void initializeSlot() throws IOException {
-    int chunkBytes = region.getChunkBytes();
-    // The log is written only once a second member has attached.
-    long reservedBytes =
-        self.getMemberId() == nodeId
-            ? chunkBytes
-            : (long) ChunkAllocator.MIN_CHUNK_COUNT * chunkBytes;
-    if (!region.allocate(Layout.getChunkAddress(0, chunkBytes), reservedBytes)
-        || !region.allocate(Layout.getSlotAddress(slotIndex), Layout.SLOT_DATA_BYTES)) {
-      throw new IOException(
-          "cannot allocate " + (reservedBytes + Layout.SLOT_DATA_BYTES) + " bytes");
+    allocateRange(Layout.getSlotAddress(slotIndex), Layout.SLOT_DATA_BYTES);
+    // A lone member writes no log. Of two members that allocate it at once, the first sets its
+    // size.
+    if (self.getMemberId() != nodeId && getLogCapacityBytes() == 0) {
+      int chunkBytes = region.getChunkBytes();
+      long chunkCount = Math.min(region.computeLogBytes() / chunkBytes, Layout.MAX_CHUNK_COUNT);
+      allocateRange(Layout.getChunkAddress(0, chunkBytes), chunkCount * chunkBytes);
+      region.compareAndSetWord(Layout.LOG_CHUNK_COUNT, 0, chunkCount);
     }
     self.clear();
     updateWord(Layout.SLOT_COUNT, count -> Math.max(count, slotIndex + 1));
@@ -327,6 +333,12 @@ public final class NodeMemory implements AutoCloseable {
     self.set(Layout.MEMBER_ID, self.getMemberId());
     updateWord(Layout.ATTACH_COUNT, count -> count + 1);
     signalDelegate();
+  }
+
+  private void allocateRange(long address, long byteCount) throws IOException {
+    if (!region.allocate(address, byteCount)) {
+      throw new IOException("cannot allocate " + byteCount + " bytes");
+    }
   }
 
   private long runNodeThread() {

@@ -14,19 +14,26 @@ public interface NodeRegion {
   int MAX_SLOT_COUNT = 1024;
   int WORD_COUNT = Layout.WORD_COUNT;
 
+  /** Holds about a second of 300,000 FIX messages/s, each with and without its compression. */
+  long DEFAULT_LOG_BYTES = 256 << 20;
+
   /** Returns the size of the data area of a region whose chunks have {@code chunkBytes}. */
   static long getDataBytes(int chunkBytes) {
-    return Layout.getChunkAddress(Layout.CHUNK_COUNT, chunkBytes);
+    return Layout.getChunkAddress(Layout.MAX_CHUNK_COUNT, chunkBytes);
   }
 
   /** Returns false if no other member can ever attach. */
   boolean isShared();
 
-  /** Returns the unit in which the log allocates the data area. */
+  /** Returns the unit in which the log reuses its memory. */
   int getChunkBytes();
 
-  /** Returns how many more bytes can be allocated, unless another program takes them first. */
-  long readFreeBytes();
+  /**
+   * Returns the size that a new log should have.
+   *
+   * @throws IOException if the host cannot spare the smallest log
+   */
+  long computeLogBytes() throws IOException;
 
   /** Reads a monotonic clock that all members of the node share. */
   long getHostNanos();
@@ -41,8 +48,8 @@ public interface NodeRegion {
   /** Backs a range with memory, and keeps its entries. Returns false if there is not enough. */
   boolean allocate(long address, long byteCount);
 
-  /** Returns the memory of a range to the operating system. */
-  void deallocate(long address, long byteCount);
+  /** Spares later writes to an allocated range their page faults. Does not block. */
+  default void prefault(long address, long byteCount) {}
 
   /** Writes an entry to allocated memory. {@code body} gets a buffer of {@code byteCount} bytes. */
   void writeEntry(long address, long header, int byteCount, Consumer<ByteBuffer> body);

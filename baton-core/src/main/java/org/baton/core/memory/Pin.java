@@ -7,7 +7,7 @@ package org.baton.core.memory;
 record Pin(NodeRegion region, int slotIndex, int pinIndex) {
   static final int COUNT_PER_SLOT = 4;
   static final int WRITER_INDEX = 0;
-  static final int FIRST_READER_INDEX = 1;
+  static final int READER_INDEX = 1;
 
   /** The start of a pin that is not in use. */
   static final long UNUSED = Long.MAX_VALUE;
@@ -29,8 +29,9 @@ record Pin(NodeRegion region, int slotIndex, int pinIndex) {
   }
 
   void setRange(long start, long end) {
-    setEnd(end);
+    // In the other order, a member that stops in between would pin everything from the old start.
     setStart(start);
+    setEnd(end);
   }
 
   boolean isUsed() {

@@ -23,7 +23,7 @@ public record Footprint(long storedBytes, long heapBytes, long logBytes) {
     return new Footprint(
         local.config().retentionBytes(),
         local.platform().getMaxHeapBytes() / 2,
-        memory.getLogCapacityBytes() / 2);
+        memory.getLogCapacityBytes() == 0 ? Long.MAX_VALUE : memory.getLogCapacityBytes() / 2);
   }
 
   /** Returns the used fraction of the scarcest resource. */

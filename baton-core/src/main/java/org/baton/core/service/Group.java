@@ -29,6 +29,12 @@ public interface Group {
   /** Tells whether the last executed slot left runs unordered for lack of shared memory. */
   boolean isMemoryLimited();
 
+  /**
+   * Returns the size of the blocks with runs that wait for a predecessor, as far as a slot that
+   * {@linkplain #isMemoryLimited is limited} drops them.
+   */
+  long countExcessHeldBytes();
+
   /** Returns the epoch that admitted this node, which holds no slot of an earlier one. */
   long getEntryEpoch();
 

@@ -36,10 +36,10 @@ public interface GroupLog {
   void submitRuns(Round round, List<EndorsedRuns> runs);
 
   /**
-   * Lets this member propose {@code byteCount} bytes of blocks after {@code executedSlot}, until
-   * the next call for {@code nodeId}. Long.MAX_VALUE removes the limit. Commands never wait.
+   * Lets this member propose {@code byteCount} bytes of blocks after {@code slotIndex}, until the
+   * next call for {@code limitId}. Long.MAX_VALUE removes the limit. Commands never wait.
    */
-  void limitOrdering(long nodeId, long executedSlot, long byteCount);
+  void limitOrdering(long limitId, long slotIndex, long byteCount);
 
   /** Adds no further block to a slot of this member that has {@code byteCount} bytes. */
   void limitSlotSize(long byteCount);

@@ -45,8 +45,8 @@ public interface NodeMembers {
   /** Returns the length of the node's log from its oldest block that is not stable. */
   long getUnstableLogBytes();
 
-  /** Returns the size of the further blocks that the node's log can take, or Long.MAX_VALUE. */
-  long measureOrderableBytes();
+  /** Returns the size of the undurable blocks that the node's log can hold, or Long.MAX_VALUE. */
+  long getMaxUndurableBytes();
 
   /** Returns how much this node may retain for the nodes that lag. */
   Footprint getRetentionLimit();

@@ -10,7 +10,7 @@ import org.baton.spi.service.Round;
  *
  * @param entryEpoch the node holds no slot of an earlier epoch
  * @param writtenPosition the last block of the node's own lane
- * @param orderableBytes its shared memory for blocks after {@code executedSlot}, or Long.MAX_VALUE
+ * @param maxUndurableBytes see {@link NodeMembers#getMaxUndurableBytes}
  * @param multicastFailing the node's blocks or runs have lately moved by repair alone
  * @param orderingStallNanos how long the log has advanced without its oldest message
  * @param suspectIds the nodes that its failure detector suspects
@@ -29,7 +29,7 @@ public record Status(
     long writtenPosition,
     long retainedBytes,
     Retention retention,
-    long orderableBytes,
+    long maxUndurableBytes,
     boolean runsCurrentModules,
     boolean multicastFailing,
     long orderingStallNanos,

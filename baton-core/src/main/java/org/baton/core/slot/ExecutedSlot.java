@@ -2,7 +2,6 @@ package org.baton.core.slot;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.baton.api.Application;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
@@ -42,7 +41,8 @@ public final class ExecutedSlot {
   private final boolean archivesState;
   private List<DeliveredRun> runs;
   private @Nullable PackedRuns packedRuns;
-  private long logPosition;
+  private long logStart;
+  private long logEnd;
 
   public ExecutedSlot(
       long slotIndex,
@@ -107,14 +107,20 @@ public final class ExecutedSlot {
     return heapBytes;
   }
 
-  /** Returns a position in the node's log that follows all records of this slot. */
-  public long getLogPosition() {
-    return logPosition;
+  /** Returns the position of the first record in the node's log that {@link #deliverTo} reads. */
+  public long getLogStart() {
+    return logStart;
+  }
+
+  /** Returns the position after the last such record. */
+  public long getLogEnd() {
+    return logEnd;
   }
 
   /** Called before another thread has this slot. */
-  public void setLogPosition(long position) {
-    logPosition = position;
+  public void setLogRange(long start, long end) {
+    logStart = start;
+    logEnd = end;
   }
 
   /** Tells whether the messages are delivered from the node's log, and not from the block store. */
@@ -153,27 +159,6 @@ public final class ExecutedSlot {
       runs = packedRuns.unpackRuns();
     }
     return runs;
-  }
-
-  /** Returns this slot with each block replaced by the result of {@code blockMapper}. */
-  public ExecutedSlot mapBlocks(UnaryOperator<Block> blockMapper) {
-    List<DeliveredRun> mappedRuns =
-        (packedRuns == null ? getRuns() : packedRuns.unpackRuns())
-            .stream()
-                .map(
-                    run ->
-                        new DeliveredRun(
-                            run.sender(), blockMapper.apply(run.block()), run.runIndex()))
-                .toList();
-    return new ExecutedSlot(
-        slotIndex,
-        firstIndex,
-        lastIndex,
-        eventsBefore,
-        mappedRuns,
-        commands,
-        eventsAfter,
-        archivesState);
   }
 
   /** Gives its runs to a slot that was created without any, and that no other thread has yet. */

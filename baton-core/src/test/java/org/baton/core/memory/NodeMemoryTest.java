@@ -27,19 +27,19 @@ class NodeMemoryTest {
   private final NodeMemory first = attach(1);
   private final NodeMemory second = attach(2);
   private final LogWriter writer = requireNonNull(first.tryTakeOver(0));
-  private final LogReader reader = requireNonNull(second.openReader(0));
+  private final LogReader reader = requireNonNull(second.openReader());
 
   @Test
   void commitPublishesRecordsOfEverySizeAtOnce() {
     List<Integer> sizes = List.of(0, 1, 8, 1000, 1001, 5000, 3, 1000, 0);
     sizes.forEach(size -> appendRecord(writer, size, size));
     assertThat(readTypes(writer)).isEqualTo(sizes);
-    assertThat(reader.refresh()).isTrue();
+    assertThat(reader.refresh(Long.MAX_VALUE)).isTrue();
     assertThat(readTypes(reader)).isEmpty();
 
     assertThat(writer.commit()).isTrue();
 
-    assertThat(reader.refresh()).isTrue();
+    assertThat(reader.refresh(Long.MAX_VALUE)).isTrue();
     assertThat(readTypes(reader)).isEqualTo(sizes);
   }
 
@@ -57,12 +57,12 @@ class NodeMemoryTest {
     assertThat(writer.commit()).isFalse();
     assertThat(successor.commit()).isTrue();
     assertThat(attach(3).tryTakeOver(1)).isNull();
-    assertThat(first.getState()).isEqualTo(new NodeState(2, 2, 0, 0, successor.getEnd(), false));
-    reader.refresh();
+    assertThat(first.getState()).isEqualTo(new NodeState(2, 2, 0, 0, 0, successor.getEnd()));
+    reader.refresh(Long.MAX_VALUE);
     assertThat(readTypes(reader)).containsExactly(1, 3, 5);
     reader.close();
     appendAndTruncate(successor, 1000);
-    assertThat(readTypes(writer)).containsExactly(1, 2, 4);
+    assertThat(readTypes(writer)).containsExactly(2, 4);
   }
 
   /** The simulator ends a process at a step, which closes its memory on the calling thread. */
@@ -95,32 +95,98 @@ class NodeMemoryTest {
   void stoppedReaderKeepsItsRecordsAndPinsNoOthers() {
     appendRecord(writer, 1, 3000);
     writer.commit();
-    reader.refresh();
+    reader.refresh(Long.MAX_VALUE);
     second.close();
 
     appendAndTruncate(writer, 1000);
 
-    assertThat(reader.refresh()).isFalse();
+    assertThat(reader.refresh(Long.MAX_VALUE)).isFalse();
     assertThat(readTypes(reader)).containsExactly(1);
     assertThat(node.countStoredBytes()).isLessThan(8 * CHUNK_BYTES);
-    assertThat(first.openReader(0)).isNull();
+    assertThat(first.tryPinRecords(0, reader.getEnd())).isNull();
   }
 
   @Test
-  void memoryOfABacklogIsDeallocated() {
-    for (int i = 0; i < 1000; i++) {
-      appendRecord(writer, i, 1000);
+  void logIsAllocatedForTheSecondMemberOnly() {
+    var lone = new InProcessNode(CHUNK_BYTES, null, () -> 0);
+    lone.setLogCapacityBytes(0);
+    NodeMemory creator = lone.attach(1, 1, NodeThread.NONE);
+    assertThatThrownBy(() -> lone.attach(1, 2, NodeThread.NONE))
+        .hasMessageContaining("no memory for a log");
+    lone.setLogCapacityBytes(20 * CHUNK_BYTES);
+    assertThat(creator.getLogCapacityBytes()).isZero();
+
+    lone.attach(1, 3, NodeThread.NONE);
+
+    assertThat(creator.getLogCapacityBytes()).isEqualTo(20 * CHUNK_BYTES);
+  }
+
+  @Test
+  void laggingReaderPinsOnlyTheRecordsThatItHasAskedFor() {
+    node.setLogCapacityBytes(40 * CHUNK_BYTES);
+    fillChunks(Reserve.NONE);
+    writer.commit();
+
+    assertThat(reader.refresh(2 * CHUNK_BYTES - 100)).isTrue();
+    writer.truncate(writer.getEnd());
+    writer.commit();
+
+    assertThat(fillChunks(Reserve.NONE)).isBetween(29, 30);
+    assertThat(readTypes(reader)).containsExactly(1, 1);
+    assertThat(reader.refresh(Long.MAX_VALUE)).isFalse();
+  }
+
+  @Test
+  void overrunReaderContinuesAtTheFloor() {
+    appendAndTruncate(writer, 100);
+    appendRecord(writer, 1, 700);
+    writer.setFloor(appendRecord(writer, 2, 700));
+    writer.commit();
+    assertThat(reader.refresh(Long.MAX_VALUE)).isFalse();
+
+    reader.skipToEnd();
+    appendRecord(writer, 3, 700);
+    writer.commit();
+
+    assertThat(reader.refresh(Long.MAX_VALUE)).isTrue();
+    assertThat(readTypes(reader)).containsExactly(2, 3);
+  }
+
+  @Test
+  void pinnedRecordOutlastsManyPassesOfTheLog() {
+    node.setLogCapacityBytes(16 * CHUNK_BYTES);
+    long position = appendRecord(writer, 7, 700);
+    writer.commit();
+    reader.refresh(Long.MAX_VALUE);
+    ByteBuffer body = reader.read(position);
+    assertThat(second.tryPinRecords(position, reader.getEnd())).isNotNull();
+    reader.close();
+
+    appendAndTruncate(writer, 100);
+
+    assertThat(body).isEqualTo(ByteBuffer.wrap(createBody(7, 700)));
+  }
+
+  @Test
+  void stoppedWriterPinsOnlyItsLastChunk() {
+    node.setLogCapacityBytes(40 * CHUNK_BYTES);
+    for (int i = 0; i < 30; i++) {
+      appendRecord(writer, i, 900);
     }
+    writer.commit();
 
-    appendAndTruncate(writer, 300);
+    LogWriter successor = requireNonNull(second.tryTakeOver(1));
+    successor.truncate(appendRecord(successor, 1, 900));
+    appendAndTruncate(successor, 10);
 
-    assertThat(node.countStoredBytes()).isLessThan(110 * CHUNK_BYTES);
+    assertThat(successor.measureSpace().usableBytes())
+        .isBetween(30L * CHUNK_BYTES, 31L * CHUNK_BYTES);
   }
 
   @Test
   void exhaustedMemoryRefusesOptionalRecordsFirst() {
     reader.close();
-    node.setFull(true);
+    node.setLogCapacityBytes(40 * CHUNK_BYTES);
 
     assertThat(Stream.of(Reserve.values()).map(this::fillChunks)).containsExactly(32, 8);
     assertThatThrownBy(() -> appendRecord(writer, 5, 8))
@@ -134,7 +200,7 @@ class NodeMemoryTest {
 
   @Test
   void optionalRecordDoesNotShareAReservedChunk() {
-    node.setFull(true);
+    node.setLogCapacityBytes(40 * CHUNK_BYTES);
     fillChunks(Reserve.NONE);
     appendRecord(writer, 3, 8);
 
@@ -142,35 +208,24 @@ class NodeMemoryTest {
   }
 
   @Test
-  void spareReserveExcludesTwoChunks() {
-    node.setFull(true);
-    fillChunks(Reserve.NONE);
-
-    for (int spareCount : new int[] {6, 5, 4, 3, 2, 1, 0, 0, 0}) {
-      assertThat(writer.measureSpareReserveBytes()).isEqualTo((long) spareCount * CHUNK_BYTES);
-      writer.tryAppend(1, 1000, Reserve.PROTOCOL, _ -> {});
-    }
-  }
-
-  @Test
-  void capacityExcludesThePinsOfFormerMembers() {
-    node.setLogCapacityBytes(124 * CHUNK_BYTES);
+  void usableSpaceExcludesThePinsOfOverrunMembers() {
+    node.setLogCapacityBytes(108 * CHUNK_BYTES);
     for (int i = 0; i < 30; i++) {
       appendRecord(writer, i, 1000);
     }
     writer.commit();
-    reader.refresh();
+    reader.refresh(Long.MAX_VALUE);
+    assertThat(writer.measureSpace().usableBytes()).isEqualTo(100 * CHUNK_BYTES);
+
     appendAndTruncate(writer, 10);
 
-    writer.measureSpace(_ -> true);
-    assertThat(first.getLogCapacityBytes()).isEqualTo(100 * CHUNK_BYTES);
-    writer.measureSpace(memberId -> memberId == 1);
-    assertThat(first.getLogCapacityBytes()).isBetween(69L * CHUNK_BYTES, 70L * CHUNK_BYTES);
+    assertThat(writer.measureSpace().usableBytes()).isBetween(69L * CHUNK_BYTES, 70L * CHUNK_BYTES);
   }
 
   private int fillChunks(Reserve reserve) {
     int chunkCount = 0;
-    while (writer.tryAppend(1, 1000, reserve, _ -> {}) != NodeMemory.NO_POSITION) {
+    while (writer.tryAppend(1, 1000, reserve, body -> body.put(createBody(1, 1000)))
+        != NodeMemory.NO_POSITION) {
       chunkCount++;
     }
     return chunkCount;
@@ -185,17 +240,8 @@ class NodeMemoryTest {
     appendRecord(writer, 4, 2000);
     writer.commit();
 
-    reader.refresh();
+    reader.refresh(Long.MAX_VALUE);
     assertThat(readTypes(reader)).containsExactly(1, 3, 4);
-  }
-
-  @Test
-  void closedNodeHasNoWriter() {
-    second.closeNode();
-
-    assertThat(writer.commit()).isFalse();
-    assertThat(second.tryTakeOver(1)).isNull();
-    assertThat(node.isAttachable()).isFalse();
   }
 
   @Test

@@ -35,6 +35,7 @@ public final class Linux {
   private static final int FALLOC_FL_PUNCH_HOLE = 2;
   private static final int FADV_DONTNEED = 4;
   private static final int MADV_DONTDUMP = 16;
+  private static final int MADV_POPULATE_READ = 22;
   private static final int FUTEX_WAIT_BITSET = 9;
   private static final int FUTEX_WAKE_BITSET = 10;
   private static final int SCHED_ATTR_BYTES = 48;
@@ -198,6 +199,14 @@ public final class Linux {
   static void punchHole(int descriptor, long offset, long byteCount) {
     int mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
     SystemCall.FALLOCATE.invoke(descriptor, mode, offset, byteCount);
+  }
+
+  /**
+   * Clears and maps the allocated pages of a range, for writes too if it is a writable mapping of
+   * tmpfs. Returns false before Linux 5.14.
+   */
+  static boolean populatePages(MemorySegment range) {
+    return SystemCall.MADVISE.invoke(range.address(), range.byteSize(), MADV_POPULATE_READ, 0) == 0;
   }
 
   static void excludeFromCoreDumps(MemorySegment mapping) {

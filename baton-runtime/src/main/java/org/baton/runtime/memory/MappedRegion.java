@@ -3,10 +3,12 @@ package org.baton.runtime.memory;
 import static java.nio.channels.FileChannel.MapMode.READ_ONLY;
 import static java.nio.channels.FileChannel.MapMode.READ_WRITE;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.ThreadFactory;
@@ -23,6 +25,7 @@ import org.slf4j.Logger;
 final class MappedRegion implements NodeRegion {
   private static final Logger LOG = PlainTextLogger.getLogger(MappedRegion.class);
   private static final int CHUNK_BYTES = 1 << 20;
+  private static final long MIN_LOG_BYTES = 64 << 20;
   private static final int WORDS_BYTES = WORD_COUNT * Long.BYTES;
   static final long DATA_OFFSET =
       Math.ceilDiv(FutexThreads.BYTES + WORDS_BYTES, 64 << 10) * (64L << 10);
@@ -69,9 +72,30 @@ final class MappedRegion implements NodeRegion {
     return CHUNK_BYTES;
   }
 
+  /** The library reads the limit of this process's control group, under either version. */
   @Override
-  public long readFreeBytes() {
-    return file.readFreeBytes();
+  public long computeLogBytes() throws IOException {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    return computeLogBytes(file.readFreeBytes(), system.getTotalMemorySize());
+  }
+
+  /**
+   * The log leaves most of the file system to the rings and to other nodes. Its pages count against
+   * the memory limit of the process that allocates them, where a shortage kills a process.
+   */
+  static long computeLogBytes(long freeBytes, long memoryLimitBytes) throws IOException {
+    if (freeBytes < 2 * MIN_LOG_BYTES || memoryLimitBytes < 8 * MIN_LOG_BYTES) {
+      throw new IOException(
+          ("a node's log needs %d MiB free in the shared memory directory and a memory limit of"
+                  + " %d MiB, but they are %d and %d MiB")
+              .formatted(
+                  2 * MIN_LOG_BYTES >> 20,
+                  8 * MIN_LOG_BYTES >> 20,
+                  freeBytes >> 20,
+                  memoryLimitBytes >> 20));
+    }
+    return Math.clamp(
+        Math.min(freeBytes / 4, memoryLimitBytes / 8), MIN_LOG_BYTES, DEFAULT_LOG_BYTES);
   }
 
   @Override
@@ -99,9 +123,20 @@ final class MappedRegion implements NodeRegion {
     return file.allocateRange(DATA_OFFSET + address, byteCount);
   }
 
+  /** A first write to a page costs three to six times as much as a later one. */
   @Override
-  public void deallocate(long address, long byteCount) {
-    file.deallocateRange(DATA_OFFSET + address, byteCount);
+  public void prefault(long address, long byteCount) {
+    Thread.ofPlatform()
+        .name("baton-prefault")
+        .daemon()
+        .start(
+            () -> {
+              long offset = address;
+              while (offset < address + byteCount
+                  && file.populatePages(writableData.segment.asSlice(offset, CHUNK_BYTES))) {
+                offset += CHUNK_BYTES;
+              }
+            });
   }
 
   @Override
@@ -178,7 +213,7 @@ final class MappedRegion implements NodeRegion {
   private static final class Mapping {
     private static final long WINDOW_STRIDE_BYTES = 1 << 30;
 
-    @SuppressWarnings({"unused", "FieldCanBeLocal"}) // Keeps the file mapped.
+    /** Keeps the file mapped. */
     private final MemorySegment segment;
 
     private final ByteBuffer[] windows;

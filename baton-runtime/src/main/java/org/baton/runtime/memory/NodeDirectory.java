@@ -113,7 +113,10 @@ public final class NodeDirectory implements AutoCloseable {
         }
         region.close();
       } catch (IOException e) {
-        LOG.info("cannot attach to {}: {}", getPath(nodeId), e.toString());
+        LOG.info(
+            "cannot attach to {}, so this member creates another node: {}",
+            getPath(nodeId),
+            e.toString());
       }
     }
     return Optional.empty();

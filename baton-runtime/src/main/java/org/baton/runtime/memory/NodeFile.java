@@ -83,8 +83,9 @@ final class NodeFile {
     return Linux.allocateRange(descriptor, offset, byteCount);
   }
 
-  synchronized void deallocateRange(long offset, long byteCount) {
-    Linux.punchHole(descriptor, offset, byteCount);
+  /** Returns false once this file is closed, because that could allocate its pages again. */
+  synchronized boolean populatePages(MemorySegment range) {
+    return descriptor != CLOSED && Linux.populatePages(range);
   }
 
   synchronized boolean tryLockSlot(int slotIndex) {
@@ -102,7 +103,7 @@ final class NodeFile {
       Linux.tryLockByte(descriptor, USAGE_LOCK_OFFSET, Lock.NONE);
       if (Linux.tryLockByte(descriptor, USAGE_LOCK_OFFSET, Lock.EXCLUSIVE)) {
         Files.deleteIfExists(path);
-        deallocateRange(MappedRegion.DATA_OFFSET, MappedRegion.DATA_BYTES);
+        Linux.punchHole(descriptor, MappedRegion.DATA_OFFSET, MappedRegion.DATA_BYTES);
       }
     } finally {
       Linux.closeFile(descriptor);

@@ -3,6 +3,7 @@ package org.baton.runtime.memory;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @EnabledOnOs(OS.LINUX)
 class NodeDirectoryTest {
@@ -54,7 +57,7 @@ class NodeDirectoryTest {
     NodeMemory first = addMember().createNode();
     NodeMemory second = addMember().attachToNode(1).orElseThrow();
     LogWriter writer = requireNonNull(first.tryTakeOver(0));
-    LogReader reader = requireNonNull(second.openReader(0));
+    LogReader reader = requireNonNull(second.openReader());
     int byteCount = 1_500_000;
 
     for (int term = 1; writer.getEnd() < 5L << 30; term++) {
@@ -64,7 +67,7 @@ class NodeDirectoryTest {
             writer.append(1, byteCount, body -> body.putLong(byteCount - Long.BYTES, end));
         writer.truncate(position);
         assertThat(writer.commit()).isTrue();
-        assertThat(reader.refresh()).isTrue();
+        assertThat(reader.refresh(Long.MAX_VALUE)).isTrue();
         assertThat(reader.read(position).getLong(byteCount - Long.BYTES)).isEqualTo(end);
         reader.release(position);
       }
@@ -74,6 +77,27 @@ class NodeDirectoryTest {
 
     writer.close();
     reader.close();
+  }
+
+  @ParameterizedTest(name = "{0} MiB free, a memory limit of {1} MiB")
+  @CsvSource({
+    "64000, 128000, 256",
+    "1024, 2048, 256",
+    "512, 128000, 128",
+    "250, 128000, 64",
+    "64000, 1024, 128",
+    "64000, 512, 64"
+  })
+  void logFitsTheFileSystemAndTheMemoryLimit(long free, long limit, long expected)
+      throws IOException {
+    assertThat(MappedRegion.computeLogBytes(free << 20, limit << 20)).isEqualTo(expected << 20);
+  }
+
+  @ParameterizedTest(name = "{0} MiB free, a memory limit of {1} MiB")
+  @CsvSource({"64, 128000", "64000, 256"})
+  void hostWithTooLittleMemoryGetsNoLog(long free, long limit) {
+    assertThatThrownBy(() -> MappedRegion.computeLogBytes(free << 20, limit << 20))
+        .hasMessageContaining("they are %d and %d MiB", free, limit);
   }
 
   @Test
@@ -105,6 +129,7 @@ class NodeDirectoryTest {
   @Test
   void recordsAreReadThroughAReadOnlyMapping() throws IOException {
     LogWriter writer = requireNonNull(addMember().createNode().tryTakeOver(0));
+    assertThat(addMember().attachToNode(1)).isPresent();
 
     long address = MemorySegment.ofBuffer(writer.read(writer.append(1, new byte[8]))).address();
 
@@ -117,15 +142,15 @@ class NodeDirectoryTest {
   }
 
   @Test
-  void logGrowsAfterItsFileIsDeleted() throws IOException {
+  void logContinuesAfterItsFileIsDeleted() throws IOException {
     LogWriter writer = requireNonNull(addMember().createNode().tryTakeOver(0));
-    LogReader reader = requireNonNull(addMember().attachToNode(1).orElseThrow().openReader(0));
+    LogReader reader = requireNonNull(addMember().attachToNode(1).orElseThrow().openReader());
     Files.delete(getFile());
 
     long position = writer.append(1, 20 << 20, body -> body.putLong(19 << 20, 42));
     writer.commit();
 
-    assertThat(reader.refresh()).isTrue();
+    assertThat(reader.refresh(Long.MAX_VALUE)).isTrue();
     assertThat(reader.read(position).getLong(19 << 20)).isEqualTo(42);
     assertThat(addMember().attachToNode(1)).isEmpty();
   }
@@ -133,8 +158,8 @@ class NodeDirectoryTest {
   @Test
   void fileIsDeletedWithTheLastView() {
     LogWriter writer = requireNonNull(addMember().createNode().tryTakeOver(0));
-    ByteBuffer body = writer.read(writer.append(1, new byte[] {42}));
     assertThat(addMember().attachToNode(1)).isPresent();
+    ByteBuffer body = writer.read(writer.append(1, new byte[] {42}));
 
     closeMembers();
 

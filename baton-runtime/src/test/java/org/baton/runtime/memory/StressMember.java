@@ -1,5 +1,7 @@
 package org.baton.runtime.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import org.baton.core.memory.LogView;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.MemberSlot;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.memory.PinnedRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,18 +28,23 @@ final class StressMember {
   private static final int LABEL_OFFSET = Long.BYTES;
   private static final int MIN_BODY_BYTES = 3 * Long.BYTES;
 
+  /** Stands for a slot that waits for the application. */
+  private record ReleasedRecord(long start, long end, ByteBuffer body, long label) {}
+
   private final NodeMemory memory;
   private final long memberId;
   private final SplittableRandom random;
   private final byte[] filler = new byte[3 << 20];
   private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
   private @Nullable LogWriter writer;
-  private @Nullable LogReader reader;
+  private final LogReader reader;
+  private @Nullable ReleasedRecord released;
   private long lastChecksum;
 
   private StressMember(NodeMemory memory, long memberId) {
     this.memory = memory;
     this.memberId = memberId;
+    reader = requireNonNull(memory.openReader());
     random = new SplittableRandom(memberId);
     random.nextBytes(filler);
   }
@@ -105,14 +113,21 @@ final class StressMember {
   }
 
   private void readRecords() {
-    if (reader == null) {
-      reader = memory.openReader(memory.getState().start());
-    } else if (reader.refresh()) {
-      reader.release(verifyChain(reader));
-    } else {
-      verifyChain(reader);
-      reader.close();
-      reader = null;
+    if (released != null) {
+      try (PinnedRecords pin = memory.tryPinRecords(released.start(), released.end())) {
+        if (pin != null) {
+          verifyBody(released.body(), released.label());
+        }
+      }
+    }
+    boolean isIntact = reader.refresh(reader.getEnd() + drawSize(filler.length));
+    long last = verifyChain(reader);
+    if (!isIntact) {
+      reader.skipToEnd();
+    } else if (last < reader.getEnd()) {
+      ByteBuffer body = reader.read(last);
+      released = new ReleasedRecord(last, reader.getEnd(), body, body.getLong(LABEL_OFFSET));
+      reader.release(random.nextBoolean() ? last : reader.getEnd());
     }
   }
 

@@ -24,6 +24,8 @@ public final class Simulation {
       List.of(
           "recoveries_opened",
           "takeovers",
+          "node_log_overruns",
+          "node_memory_shortages",
           "ordering_deadlines_missed",
           "slots_relayed",
           "blocks_repaired",

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.baton.core.memory.InProcessNode;
+import org.baton.core.memory.NodeRegion;
 import org.baton.core.stack.HandlerGuard;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ public final class World {
   private volatile @Nullable HandlerGuard activeGuard;
   private @Nullable Function<SimulatedProcess, ProcessCosts> costFactory;
   private boolean hasRealChunks;
+  private LongSupplier logBytes = () -> NodeRegion.DEFAULT_LOG_BYTES;
   private long maxTaskDelayNanos = MICROSECONDS.toNanos(200);
 
   /** {@code traceOutput} receives the lines of the trace, or is null. */
@@ -59,6 +62,7 @@ public final class World {
             hasCosts() || hasRealChunks ? 1 << 20 : 16 << 10,
             hasCosts() ? interner::internBytes : null,
             events::getNanos);
+    node.setLogCapacityBytes(logBytes.getAsLong());
     nodesById.put(nodeId, node);
     return node;
   }
@@ -68,6 +72,11 @@ public final class World {
    */
   public void useRealChunks() {
     hasRealChunks = true;
+  }
+
+  /** Draws the size of the log of each node that is created from now on. */
+  public void setLogBytes(LongSupplier sizes) {
+    logBytes = sizes;
   }
 
   /** Returns the memory of a node, unless it is private. */

@@ -1,24 +1,27 @@
 package org.baton.core.member.attachment;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.baton.core.block.Block;
+import java.util.function.Predicate;
 import org.baton.core.block.SealedRun;
 import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.member.send.RunForwarder;
 import org.baton.core.memory.LogReader;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.memory.NodeState;
 import org.baton.core.node.stream.RecordTypes;
 import org.baton.core.node.stream.ReportCodec;
 import org.baton.core.node.stream.RingMessages;
 import org.baton.core.node.stream.StreamDecoder;
-import org.baton.core.node.stream.UnloadedBlocks;
 import org.baton.core.platform.Platform;
 import org.baton.core.service.MemberReport;
 import org.baton.core.service.NodeRequest;
+import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.stack.TurnBudget;
 import org.baton.core.state.GroupState;
 import org.baton.core.timing.TimingConfig;
 
@@ -28,10 +31,16 @@ import org.baton.core.timing.TimingConfig;
  * <p>Hundreds of followers may share a machine, and a wake-up of the protocol thread costs more
  * than a slot's messages. That thread therefore gets only the records for which modules must run.
  *
+ * <p>If the log has overrun this member, it continues at the log's end, and asks the delegate for a
+ * {@link StreamRecord.Skipped}. It ignores the stream up to that record.
+ *
  * <p>A delegate has a suspended follower, which keeps its position and its report current.
  */
 public final class Follower {
   private static final long POLL_INTERVAL_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
+
+  /** A member that lags fetches, and so pins, one of this many parts of the log at a time. */
+  private static final int FETCHES_PER_LOG = 32;
 
   /** The node published it no earlier than at {@code publishedNanos}. */
   private record RawRecord(int type, ByteBuffer body, long endPosition, long publishedNanos) {}
@@ -40,12 +49,17 @@ public final class Follower {
   private final NodeMemory memory;
   private final StreamConsumer consumer;
   private final MemberPort port;
-  private final Runnable onLogLost;
+  private final Runnable onNodeSilent;
 
   // Guarded by reader.
   private final LogReader reader;
   private volatile long readPosition;
   private volatile boolean suspended;
+  private volatile boolean isOverrun;
+  private volatile boolean hasUnfetchedRecords;
+
+  /** Applies once all fetched records are consumed. */
+  private volatile long fetchedFloor;
 
   // Guarded by this object, which either thread may hold for as long as modules run.
   private final StreamDecoder decoder;
@@ -55,40 +69,35 @@ public final class Follower {
   private final ReportCodec reportCodec = new ReportCodec();
   private MemberReport.Details reportedDetails = MemberReport.Details.INITIAL;
   private long idleNanos;
+  private long pollNanos;
 
   private final Queue<RawRecord> rawRecords = new ConcurrentLinkedQueue<>();
   private final LogPins pins;
-  private final UnloadedBlocks unloadedBlocks;
   private final AtomicBoolean isHandedOver = new AtomicBoolean();
   private final AtomicBoolean needsSignal = new AtomicBoolean();
   private volatile long fetchedNanos;
 
   private volatile boolean hasReadStream;
 
-  /**
-   * {@code onLogLost} runs on the protocol thread if the log has moved on, or if it ends before
-   * this member's admission.
-   */
+  /** {@code onNodeSilent} runs on the protocol thread if the log ends before the admission. */
   public Follower(
       Platform platform,
       NodeMemory memory,
       LogReader reader,
-      UnloadedBlocks unloadedBlocks,
       StreamConsumer consumer,
       MemberPort port,
-      Runnable onLogLost) {
+      Runnable onNodeSilent) {
     this.platform = platform;
     this.memory = memory;
     this.consumer = consumer;
     this.port = port;
-    this.onLogLost = onLogLost;
+    this.onNodeSilent = onNodeSilent;
     this.reader = reader;
-    this.unloadedBlocks = unloadedBlocks;
     this.pins = new LogPins(memory, reader);
     this.readPosition = reader.getEnd();
     this.decoder = new StreamDecoder(this::readRecord, platform.getNetwork().getAllocator());
     this.fetchedNanos = platform.nanoTime();
-
+    this.pollNanos = fetchedNanos;
     this.forwarder =
         new RunForwarder(port.sendQueue(), this::offerRun, platform.getCrowding(), fetchedNanos);
   }
@@ -102,32 +111,27 @@ public final class Follower {
     return pins;
   }
 
-  public UnloadedBlocks getUnloadedBlocks() {
-    return unloadedBlocks;
-  }
-
   /** Runs on the node thread, and returns the time until it must run again. */
   public long poll() {
-    port.backlog().dropSlots(pins.findLastExcessSlot(memory.getLogCapacityBytes() / 8));
     long term = memory.getState().term();
-    long previousNanos = fetchedNanos;
+    long previousNanos = pollNanos;
     long previousEnd = readPosition;
-    boolean isIntact = fetchRecords();
+    pollNanos = platform.nanoTime();
+    fetchRecords();
     idleNanos =
         readPosition > previousEnd
             ? 0
-            : idleNanos + Math.min(fetchedNanos - previousNanos, POLL_INTERVAL_NANOS);
+            : idleNanos + Math.min(pollNanos - previousNanos, POLL_INTERVAL_NANOS);
     long timeoutNanos = POLL_INTERVAL_NANOS;
     if (!suspended) {
-      if (!isIntact
-          || (idleNanos > TimingConfig.DEFAULT.getMaxHealthySilenceNanos()
-              && !consumer.hasEntered())) {
-        platform.getProtocolExecutor().execute(onLogLost);
+      if (idleNanos > TimingConfig.DEFAULT.getMaxHealthySilenceNanos() && !consumer.hasEntered()) {
+        platform.getProtocolExecutor().execute(onNodeSilent);
       }
       if (!isHandedOver.get()) {
         consumeOnNodeThread();
       }
       timeoutNanos = Math.min(timeoutNanos, forwardRuns(term));
+      timeoutNanos = hasUnfetchedRecords && !isHandedOver.get() ? 0 : timeoutNanos;
     }
     publishReport();
     if (needsSignal.getAndSet(false)) {
@@ -136,16 +140,19 @@ public final class Follower {
     return timeoutNanos;
   }
 
-  /** Applies the records that the node thread has handed over. {@link #endHandover} follows. */
-  public synchronized void consumeOnProtocolThread() {
-    for (RawRecord record = rawRecords.poll(); record != null; record = rawRecords.poll()) {
-      consumeRecord(record);
-    }
+  /**
+   * Applies the records that the node thread has handed over, within {@code budget} and at least
+   * one. {@link #endHandover} follows.
+   */
+  public synchronized void consumeOnProtocolThread(TurnBudget budget) {
+    RawRecord first = rawRecords.peek();
+    long firstEnd = first == null ? 0 : first.endPosition();
+    consumeRecords(record -> record.endPosition() == firstEnd || !budget.isExhausted());
   }
 
   /** The protocol thread has published the results of the records that it has applied. */
   public void endHandover() {
-    if (isHandedOver.getAndSet(false) && !rawRecords.isEmpty()) {
+    if (isHandedOver.getAndSet(false) && (hasUnfetchedRecords || !rawRecords.isEmpty())) {
       memory.wakeNodeThread();
     }
   }
@@ -168,17 +175,19 @@ public final class Follower {
   }
 
   /**
-   * Applies the published records, and from then on reads only as far as {@link #skipRecords} says.
-   * Called on the protocol thread. Returns false if records are lost.
+   * Applies the published records, and from then on only those of {@link #consumeOwnRecords}.
+   * Called on the protocol thread. Returns false if this member has stopped reading.
    */
   public boolean suspend() {
-    synchronized (reader) {
-      if (!fetchRecords()) {
-        return false;
+    while (!suspended) {
+      synchronized (reader) {
+        if (!fetchRecords()) {
+          return false;
+        }
+        suspended = !hasUnfetchedRecords;
       }
-      suspended = true;
+      consumeRecords(_ -> true);
     }
-    consumeOnProtocolThread();
     return true;
   }
 
@@ -188,67 +197,78 @@ public final class Follower {
     memory.wakeNodeThread();
   }
 
-  /** As the delegate, this member has applied the records before {@code position} itself. */
-  public void skipRecords(long position, long floorPosition, long beforeCommitNanos) {
+  /**
+   * Applies the records that this member, as the delegate, has just published with {@code state}.
+   * Its application reads the slots from the log, where the messages are decompressed already.
+   */
+  public synchronized void consumeOwnRecords(
+      List<StreamRecord> records, NodeState state, long beforeCommitNanos) {
+    boolean isInLog;
     synchronized (reader) {
       fetchedNanos = beforeCommitNanos;
-      if (position > readPosition && reader.refresh()) {
-        readPosition = position;
-        memory.acknowledge(position);
-        pins.addFloor(floorPosition);
-      }
+      isInLog = state.end() > readPosition && reader.refresh(state.end());
     }
-  }
-
-  /**
-   * Lets the delegate's application read a slot that it has just committed from the log, where the
-   * messages are decompressed already.
-   */
-  public synchronized void attachPackedRuns(ExecutedSlot slot) {
-    GroupState state = consumer.findState();
-    synchronized (reader) {
-      if (state == null || !reader.refresh()) {
-        return;
+    for (StreamRecord record : records) {
+      if (record instanceof StreamRecord.Skipped) {
+        endOverrun();
       }
-      for (long position = readPosition;
-          position < reader.getEnd();
-          position = reader.getNextPosition(position)) {
-        if (reader.getType(position) == RecordTypes.EXECUTED
-            && decoder.tryAttachRuns(reader.read(position), slot, state)) {
-          pins.addSlot(slot, StreamDecoder.peekFirstBlockPosition(reader.read(position)));
-          return;
+      if (!isOverrun) {
+        if (isInLog
+            && record instanceof StreamRecord.Executed executed
+            && executed.slot().getMessageCount() > 0) {
+          attachPackedRuns(executed.slot(), state.end());
         }
+        applyRecord(record, beforeCommitNanos);
       }
+    }
+    // A successor may have overrun these records already, and they must not be applied again.
+    readPosition = Math.max(readPosition, state.end());
+    memory.acknowledge(readPosition);
+    if (isInLog) {
+      pins.addFloor(state.floor());
     }
   }
 
   /**
-   * Queues the new records of the stream, and acknowledges them. Returns false if some are lost.
+   * Queues the next records of the stream, and acknowledges all that are published. Returns false
+   * if this member has stopped reading.
    */
   public boolean fetchRecords() {
     synchronized (reader) {
-      if (suspended) {
-        return true;
+      if (suspended || !reader.isOpen()) {
+        return reader.isOpen();
       }
-      long previousNanos = fetchedNanos;
-      fetchedNanos = platform.nanoTime();
-      if (!reader.refresh()) {
-        return false;
+      long nowNanos = platform.nanoTime();
+      long publishedEnd = memory.getState().end();
+      RawRecord first = rawRecords.peek();
+      long consumedEnd = first == null ? readPosition : first.endPosition();
+      if (!reader.refresh(consumedEnd + 1 + memory.getLogCapacityBytes() / FETCHES_PER_LOG)
+          && first == null) {
+        beginOverrun();
       }
       for (; readPosition < reader.getEnd(); readPosition = reader.getNextPosition(readPosition)) {
         int type = reader.getType(readPosition);
         if (type == RecordTypes.ACKNOWLEDGEMENT_REQUEST) {
           needsSignal.set(true);
-        } else if (RecordTypes.isStream(type)) {
+        } else if (type == RecordTypes.SKIPPED) {
+          endOverrun();
+        }
+        if (RecordTypes.isStream(type) && !isOverrun) {
           rawRecords.add(
               new RawRecord(
                   type,
                   reader.read(readPosition),
                   reader.getNextPosition(readPosition),
-                  previousNanos));
+                  fetchedNanos));
         }
       }
-      memory.acknowledge(readPosition);
+      fetchedFloor = reader.getFloor();
+      hasUnfetchedRecords = readPosition < publishedEnd;
+      fetchedNanos = hasUnfetchedRecords ? fetchedNanos : nowNanos;
+      memory.acknowledge(Math.max(readPosition, publishedEnd));
+      if (hasUnfetchedRecords || isOverrun) {
+        needsSignal.set(true);
+      }
       return true;
     }
   }
@@ -256,34 +276,79 @@ public final class Follower {
   /** Ends the validity of every slot. Thread-safe. */
   public void close() {
     stopReading();
-    pins.releaseBacklog();
+    pins.close();
   }
 
-  /** Keeps only the slots that the application has yet to consume. Thread-safe. */
+  /** Pins only the slots that are not durable, and the one in a callback. Thread-safe. */
   public synchronized void stopReading() {
     synchronized (reader) {
       rawRecords.clear();
       pins.releaseRecords(port.backlog().getReleasedSlot());
       reader.close();
     }
-    unloadedBlocks.releaseBlocks(Long.MAX_VALUE);
+  }
+
+  /** No record is queued, so nothing refers to the reader's view except the pinned slots. */
+  private void beginOverrun() {
+    reader.skipToEnd();
+    readPosition = reader.getEnd();
+    pins.addFloor(reader.getFloor());
+    isOverrun = true;
+    memory.setResumePosition(readPosition);
+  }
+
+  private void endOverrun() {
+    isOverrun = false;
+    memory.setResumePosition(NodeMemory.NO_POSITION);
+  }
+
+  /** Moves {@link #readPosition} past the record of {@code slot}, which lies before {@code end}. */
+  private void attachPackedRuns(ExecutedSlot slot, long end) {
+    GroupState state = consumer.findState();
+    synchronized (reader) {
+      for (long position = readPosition;
+          state != null && reader.isOpen() && position < end;
+          position = reader.getNextPosition(position)) {
+        if (reader.getType(position) == RecordTypes.EXECUTED
+            && decoder.tryAttachRuns(reader.read(position), slot, state)) {
+          readPosition = reader.getNextPosition(position);
+          pinSlot(slot, reader.read(position), readPosition);
+          return;
+        }
+      }
+    }
   }
 
   private synchronized void consumeOnNodeThread() {
     boolean wasStateDurable = consumer.isStateDurable();
     consumer.beginBatch();
-    RawRecord record;
-    while ((record = rawRecords.peek()) != null
-        && hasReadStream
-        && record.type() != RecordTypes.EXECUTED_WITH_STATE
-        && !consumer.isArchiving()) {
-      consumeRecord(rawRecords.remove());
-    }
+    boolean isComplete =
+        consumeRecords(
+            record ->
+                hasReadStream
+                    && record.type() != RecordTypes.EXECUTED_WITH_STATE
+                    && record.type() != RecordTypes.SKIPPED
+                    && !consumer.isArchiving());
     consumer.endNodeThreadBatch();
-    if (record != null || consumer.isStateDurable() != wasStateDurable) {
+    if (!isComplete || consumer.isStateDurable() != wasStateDurable) {
       isHandedOver.set(true);
       platform.getProtocolExecutor().execute(() -> {});
     }
+  }
+
+  /** Returns false if it has stopped at a record that does not match {@code filter}. */
+  private synchronized boolean consumeRecords(Predicate<RawRecord> filter) {
+    long floor = fetchedFloor;
+    // A record stays queued while it is consumed, so that the reader keeps it.
+    for (RawRecord record = rawRecords.peek(); record != null; record = rawRecords.peek()) {
+      if (!filter.test(record)) {
+        return false;
+      }
+      consumeRecord(record);
+      rawRecords.poll();
+    }
+    pins.addFloor(floor);
+    return true;
   }
 
   private void consumeRecord(RawRecord record) {
@@ -291,49 +356,42 @@ public final class Follower {
     ByteBuffer body = record.body();
     long publishedNanos = record.publishedNanos();
     switch (record.type()) {
-      case RecordTypes.DURABLE ->
-          consumer.accept(StreamDecoder.decodeDurable(body), publishedNanos);
-      case RecordTypes.NOTICE -> consumer.accept(StreamDecoder.decodeNotice(body), publishedNanos);
-      case RecordTypes.FLOOR -> pins.addFloor(body.getLong());
-      case RecordTypes.UNLOADED_RANGE ->
-          copyUnloadedBlocks(body.getLong(), body.getLong(), body.getLong());
-      case RecordTypes.STABLE_SLOT -> unloadedBlocks.releaseBlocks(body.getLong());
+      case RecordTypes.DURABLE -> applyRecord(StreamDecoder.decodeDurable(body), publishedNanos);
+      case RecordTypes.NOTICE, RecordTypes.SKIPPED ->
+          applyRecord(StreamDecoder.decodeNotice(body), publishedNanos);
       default -> {
         var executed = decoder.decodeSlot(body, consumer.findState(), consumer.isArchiving());
-        executed.slot().setLogPosition(record.endPosition());
-        pins.addSlot(executed.slot(), StreamDecoder.peekFirstBlockPosition(body));
-        consumer.accept(executed, publishedNanos);
+        pinSlot(executed.slot(), body, record.endPosition());
+        applyRecord(executed, publishedNanos);
         pins.addFloor(StreamDecoder.peekFloorPosition(body));
       }
     }
   }
 
-  /**
-   * A successor also restores blocks from below its predecessor's floor. Those are stable, or this
-   * member has copied them already.
-   */
-  private void copyUnloadedBlocks(long slotIndex, long startPosition, long endPosition) {
-    var allocator = platform.getNetwork().getAllocator();
-    synchronized (reader) {
-      try {
-        for (long position = Math.max(startPosition, pins.getFloorPosition());
-            position < endPosition;
-            position = reader.getNextPosition(position)) {
-          if (reader.getType(position) == RecordTypes.BLOCK) {
-            unloadedBlocks.retainBlock(Block.borrow(reader.read(position), allocator), slotIndex);
-          }
-        }
-      } catch (OutOfMemoryError _) {
-        // The application shares that memory, so it can end before the limit.
-      }
+  private void pinSlot(ExecutedSlot slot, ByteBuffer body, long endPosition) {
+    slot.setLogRange(StreamDecoder.peekFirstBlockPosition(body), endPosition);
+    pins.addSlot(slot);
+  }
+
+  private void applyRecord(StreamRecord record, long publishedNanos) {
+    long executedSlot = consumer.getExecutedPosition().slotIndex();
+    consumer.accept(record, publishedNanos);
+    if (record instanceof StreamRecord.Durable durable) {
+      pins.setDurableSlot(durable.slotIndex());
+    } else if (record instanceof StreamRecord.Skipped gap
+        && gap.position().slotIndex() > executedSlot) {
+      // The held slots have become part of the gap.
+      pins.setDurableSlot(executedSlot);
     }
   }
 
   /** Also releases the records that the application has consumed or dropped. */
   private void publishReport() {
-
+    long overrunSlot = pins.releaseRecords(port.backlog().getReleasedSlot());
+    if (overrunSlot > 0) {
+      port.backlog().dropSlots(overrunSlot);
+    }
     MemberReport report = port.report().get();
-    pins.releaseRecords(report.releasedSlot());
     memory.publishReport(reportCodec.encode(report));
     if (!report.details().equals(reportedDetails)) {
       reportedDetails = report.details();
@@ -349,7 +407,7 @@ public final class Follower {
     synchronized (reader) {
       return suspended
           ? Long.MAX_VALUE
-          : forwarder.forwardRuns(term, consumer.getExecutedPosition().lastIndex(), fetchedNanos);
+          : forwarder.forwardRuns(term, consumer.getExecutedPosition().lastIndex(), pollNanos);
     }
   }
 

@@ -1,86 +1,115 @@
 package org.baton.core.member.attachment;
 
 import java.util.ArrayDeque;
+import org.baton.core.member.delivery.SlotMemory;
 import org.baton.core.memory.LogReader;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.memory.PinnedRecords;
 import org.baton.core.slot.ExecutedSlot;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What one member keeps of its node's log. These are up to three ranges, so that an old one does
- * not retain the records after it: the slot in a callback that has fallen behind, the slots that
- * wait for the application, and the records to which future slots may refer. Thread-safe.
+ * What one member keeps of its node's log. It pins only what its threads may be reading: the
+ * records that it is decoding, the slots that wait for their durability, and the slot in a
+ * callback. None of these grows while it is stopped. The delegate keeps the durable slots that wait
+ * for the application until it needs their space. Thread-safe.
  */
-public final class LogPins {
-  /** {@code position} is that of the first record to which the slot refers. */
-  private record SlotStart(long slotIndex, long position) {}
+public final class LogPins implements SlotMemory {
+  /** Finds the lowest start among the slots after a given one. */
+  private static final class SlotStarts {
+    private record SlotStart(long slotIndex, long position) {}
 
-  private final LogReader reader;
-  private final PinnedRecords backlog;
+    /** The slots that start before all later slots, so the positions ascend. */
+    private final ArrayDeque<SlotStart> starts = new ArrayDeque<>();
 
-  /** The unreleased slots that start before all later slots, so the positions ascend. */
-  private final ArrayDeque<SlotStart> slotStarts = new ArrayDeque<>();
+    void addSlot(ExecutedSlot slot) {
+      while (!starts.isEmpty() && starts.getLast().position() >= slot.getLogStart()) {
+        starts.removeLast();
+      }
+      starts.add(new SlotStart(slot.getSlotIndex(), slot.getLogStart()));
+    }
 
-  private long backlogEnd;
-  private long lastFloorPosition;
+    /** Forgets the slots up to {@code lastSlot}, and returns the lowest start of the others. */
+    long removeSlots(long lastSlot) {
+      while (!starts.isEmpty() && starts.element().slotIndex() <= lastSlot) {
+        starts.remove();
+      }
+      return starts.isEmpty() ? Long.MAX_VALUE : starts.element().position();
+    }
 
-  LogPins(NodeMemory memory, LogReader reader) {
-    this.reader = reader;
-    this.backlog = memory.pinRecords(reader.getStart(), reader.getStart());
+    /** Forgets the slots that start before {@code position}, and returns the last one, or 0. */
+    long removeSlotsBefore(long position) {
+      long lastSlot = 0;
+      while (!starts.isEmpty() && starts.element().position() < position) {
+        lastSlot = starts.remove().slotIndex();
+      }
+      return lastSlot;
+    }
   }
 
-  /**
-   * Pins {@code slot} from {@code startPosition}, its first block. The blocks before that must not
-   * wait for it, because it may need their memory to become durable. Called before the floor that
-   * follows {@code slot} is added.
-   */
-  synchronized void addSlot(ExecutedSlot slot, long startPosition) {
+  private final NodeMemory memory;
+  private final LogReader reader;
+  private final PinnedRecords undurablePin;
+  private final SlotStarts undurableSlots = new SlotStarts();
+  private final SlotStarts unreleasedSlots = new SlotStarts();
+  private long floorPosition;
+  private long durableSlot;
+
+  LogPins(NodeMemory memory, LogReader reader) {
+    this.memory = memory;
+    this.reader = reader;
+    this.undurablePin = memory.openPinnedRecords();
+    this.floorPosition = reader.getStart();
+    releaseRecords(0);
+  }
+
+  @Override
+  public @Nullable Runnable tryPinSlot(ExecutedSlot slot) {
+    PinnedRecords pin = memory.tryPinRecords(slot.getLogStart(), slot.getLogEnd());
+    return pin == null ? null : pin::close;
+  }
+
+  /** Called while the reader covers {@code slot}, before the floor that follows it is added. */
+  synchronized void addSlot(ExecutedSlot slot) {
     if (slot.isInNodeLog()) {
-      backlogEnd = slot.getLogPosition();
-      while (!slotStarts.isEmpty() && slotStarts.getLast().position() >= startPosition) {
-        slotStarts.removeLast();
-      }
-      slotStarts.add(new SlotStart(slot.getSlotIndex(), startPosition));
+      undurableSlots.addSlot(slot);
+      unreleasedSlots.addSlot(slot);
+      advanceUndurablePin(slot.getLogEnd());
     }
   }
 
   /** No slot that is added later refers to a record before {@code position}. */
   synchronized void addFloor(long position) {
-    lastFloorPosition = Math.max(lastFloorPosition, position);
+    floorPosition = Math.max(floorPosition, position);
   }
 
-  /** Returns the first position that stays readable until the next {@link #addFloor}. */
-  synchronized long getFloorPosition() {
-    return Math.max(lastFloorPosition, reader.getStart());
+  /** Only callbacks still read the slots up to {@code slotIndex}. */
+  synchronized void setDurableSlot(long slotIndex) {
+    durableSlot = Math.max(durableSlot, slotIndex);
   }
 
-  /** Releases the records that only the slots up to {@code releasedSlot} need. */
-  synchronized void releaseRecords(long releasedSlot) {
-    while (!slotStarts.isEmpty() && slotStarts.element().slotIndex() <= releasedSlot) {
-      slotStarts.remove();
-    }
-    long firstPosition = slotStarts.isEmpty() ? Long.MAX_VALUE : slotStarts.element().position();
-    // A pin's start cannot decrease, so it must not pass the blocks of future slots.
-    backlog.advanceRange(Math.min(firstPosition, lastFloorPosition), backlogEnd);
-    reader.release(lastFloorPosition);
+  /**
+   * Releases the records that only the slots up to {@code releasedSlot} need. Returns the last
+   * further slot that the log has given up, or 0.
+   */
+  synchronized long releaseRecords(long releasedSlot) {
+    long logStart = memory.getState().start();
+    long overrunSlot = unreleasedSlots.removeSlotsBefore(logStart);
+    long backlogStart = Math.min(unreleasedSlots.removeSlots(releasedSlot), floorPosition);
+    memory.setBacklogPosition(Math.max(backlogStart, logStart));
+    advanceUndurablePin(0);
+    reader.release(floorPosition);
+    return overrunSlot > releasedSlot ? overrunSlot : 0;
   }
 
-  /** Returns the last slot that starts over {@code maxBytes} before the last one's end, or 0. */
-  synchronized long findLastExcessSlot(long maxBytes) {
-    return slotStarts.stream()
-        .takeWhile(it -> backlogEnd - it.position() > maxBytes && it != slotStarts.getLast())
-        .mapToLong(SlotStart::slotIndex)
-        .max()
-        .orElse(0);
+  /** Ends the validity of the slots that are not durable. */
+  void close() {
+    undurablePin.close();
   }
 
-  /** Pins the oldest slot that is not released by itself. */
-  public PinnedRecords pinSlot(ExecutedSlot slot) {
-    return backlog.pinPrefix(slot.getLogPosition());
-  }
-
-  /** Ends the validity of every slot, except one that {@link #pinSlot} has pinned. */
-  public void releaseBacklog() {
-    backlog.close();
+  /** A pin's start cannot decrease, so it must not pass the blocks of future slots. */
+  private void advanceUndurablePin(long end) {
+    undurablePin.advanceRange(
+        Math.min(undurableSlots.removeSlots(durableSlot), floorPosition), end);
   }
 }

@@ -123,8 +123,7 @@ public final class MemoryHistory implements HistoryStore {
 
   private void keepEntry(ArchivePosition previous, LogEntry entry) {
     ArchivedSlot slot = entry.toArchivedSlot();
-    List<ByteBuffer> blocks =
-        slot.listBlocks().stream().map(it -> it.viewSmallestForm().sliceBytes()).toList();
+    List<ByteBuffer> blocks = slot.listBlocks().stream().map(it -> it.sliceSmallestForm()).toList();
     ByteBuf bytes;
     try {
       // The allocator's pool reuses the memory of the removed entries.

@@ -391,11 +391,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     return transit.pollLinkStalled(writerPeer, sentNanos);
   }
 
-  /** Returns the shared size of the written blocks that are not ordered yet. */
-  public long getUnorderedOwnBytes() {
-    return unorderedOwnBytes;
-  }
-
   public void setBlockLog(BlockLog log) {
     blockLog = log;
   }
@@ -409,15 +404,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public @Nullable Block findBlock(BlockId id) {
     Lane.Entry entry = findEntry(id);
     return entry == null ? null : entry.block;
-  }
-
-  /** Like {@link #findBlock}, but the block no longer depends on its record in the node's log. */
-  public @Nullable Block detachBlock(BlockId id) {
-    Lane.Entry entry = findEntry(id);
-    if (entry != null) {
-      entry.block = entry.block.copyIfView(allocator);
-    }
-    return findBlock(id);
   }
 
   /** Fills a new store with a predecessor's blocks, and continues this node's lane after them. */

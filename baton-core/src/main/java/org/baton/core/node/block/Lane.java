@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Lane implements RepairableLane {
   /** A block, and what has happened to it here. */
   static final class Entry {
-    Block block;
+    final Block block;
     final long storedNanos;
     final SentCopies copies;
 

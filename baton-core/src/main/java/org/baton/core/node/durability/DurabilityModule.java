@@ -65,6 +65,15 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
     events.onEpochDurable(durableEpoch);
   }
 
+  /** Returns the last executed slot that the archives store. */
+  public long getLastArchivedSlot() {
+    return heldSlots.stream()
+        .filter(HeldSlot::isArchived)
+        .mapToLong(slot -> slot.position().slotIndex())
+        .max()
+        .orElse(archivedPosition.slotIndex());
+  }
+
   @Override
   public DurablePoint getDurablePoint() {
     return new DurablePoint(durability == null ? 0 : durability.getGeneration(), position);

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
@@ -29,6 +28,7 @@ import org.baton.core.slot.Position;
 import org.baton.core.slot.RunSequence;
 import org.baton.core.slot.Slot;
 import org.baton.core.slot.SlotEvent;
+import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
@@ -146,12 +146,25 @@ public final class DeliveryModule implements ProtocolModule, Group {
   }
 
   @Override
+  public long countExcessHeldBytes() {
+    return Math.max(filter.countHeldBytes() - MAX_HELD_BYTES_IN_SHORTAGE, 0);
+  }
+
+  @Override
   public long getEntryEpoch() {
     return entryEpoch;
   }
 
-  public long getPublishedSlot() {
-    return publishedSlot;
+  /** Returns the record with which a member resumes the stream after the executed slot. */
+  public StreamRecord.Skipped describeJump(long archivedSlot) {
+    Current latest = requireNonNull(current);
+    return new StreamRecord.Skipped(
+        new ArchivePosition(executedSlot, filter.getOrderedIndex()),
+        archivedSlot,
+        latest.epochStart(),
+        finalState != null ? finalState : latest.state(),
+        collectSequences(latest.state()),
+        restartNotice);
   }
 
   /** Called at the end of each turn. */
@@ -316,7 +329,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private List<ExecutedSlot.DeliveredRun> orderRuns(RunSequence sequence) {
     Cut cut = sequence.cut();
     if (cut.lastBlocks().isEmpty()) {
-      if (sequence.isMemoryLimited() && filter.countHeldBytes() > MAX_HELD_BYTES_IN_SHORTAGE) {
+      if (sequence.isMemoryLimited() && countExcessHeldBytes() > 0) {
         filter.dropHeldRuns();
       }
       return List.of();
@@ -424,20 +437,12 @@ public final class DeliveryModule implements ProtocolModule, Group {
   }
 
   /** Every node has executed the slots up to {@code slotIndex}. */
-  public void releaseBlocks(long slotIndex) {
+  private void releaseBlocks(long slotIndex) {
     long lastSlot = Math.min(slotIndex, publishedSlot);
     while (!resolvedBlocks.isEmpty() && resolvedBlocks.element().slotIndex() <= lastSlot) {
       ResolvedBlock block = resolvedBlocks.remove();
       lanes.markStable(block.id(), block.slotIndex());
     }
     lanes.releaseStableBlocks(members.getReleasedSlot());
-  }
-
-  /** Returns the retained blocks to which no future record of the node's stream refers. */
-  public Set<BlockId> collectPublishedBlockIds() {
-    return resolvedBlocks.stream()
-        .takeWhile(block -> block.slotIndex() <= publishedSlot)
-        .map(ResolvedBlock::id)
-        .collect(Collectors.toSet());
   }
 }

@@ -34,7 +34,6 @@ public final class HealthModule implements ProtocolModule, Group.Events {
   private final SuspicionVerifier verifier;
   private final HealthInspector inspector;
   private final LinkChecker linkChecker;
-  private final LogSpaceMonitor logSpace;
   private @Nullable Roster roster;
   private Set<Long> voterIds = Set.of();
 
@@ -49,7 +48,6 @@ public final class HealthModule implements ProtocolModule, Group.Events {
     this.verifier = new SuspicionVerifier(channel);
     this.inspector = new HealthInspector(context, local, statuses);
     this.linkChecker = new LinkChecker(context, reporter::forgetMulticastFailures);
-    this.logSpace = new LogSpaceMonitor(context);
     context.subscribe(Group.SERVICE, this);
   }
 
@@ -65,7 +63,6 @@ public final class HealthModule implements ProtocolModule, Group.Events {
       roster = newRoster;
       statuses.updateMembers(state.membership(), newRoster);
       verifier.clear();
-      logSpace.updateLimits(newRoster);
       linkChecker.updateRoster(newRoster);
       voterIds =
           isCoordinator(newRoster) ? DurableView.collectIds(state.membership().voters()) : Set.of();
@@ -76,7 +73,6 @@ public final class HealthModule implements ProtocolModule, Group.Events {
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     if (roster != null && isCoordinator(roster)) {
       inspector.recordThrottleCauses();
-      logSpace.updateLimits(roster);
     }
   }
 
@@ -88,7 +84,6 @@ public final class HealthModule implements ProtocolModule, Group.Events {
       case HealthMessage.Report(Status status) -> {
         // A candidate records them too, so that its first slot as the leader can evict.
         if (statuses.recordStatus(source, status) && isCoordinator(roster)) {
-          logSpace.recordStatus(source, status, roster);
           onStatus(source, status);
         }
       }

@@ -161,7 +161,7 @@ final class StatusReporter implements FailureDetector.Events {
         statistics.writtenPosition(),
         statistics.retainedBytes(),
         measureRetention(statistics),
-        members.measureOrderableBytes(),
+        members.getMaxUndurableBytes(),
         replacement.isRunningCurrentModules(),
         multicastGauge.isFailing() || outbox.dependsOnBypass(),
         outbox.getStallNanos(),

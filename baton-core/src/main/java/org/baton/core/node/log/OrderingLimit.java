@@ -9,23 +9,16 @@ import org.baton.core.slot.EndorsedRuns;
 import org.baton.core.slot.RunSequence;
 import org.baton.spi.service.BlockId;
 
-/**
- * Keeps the proposer from ordering blocks for which a node has no shared memory. Such a node could
- * vote for no later slot, so neither for the checkpoint or the eviction that frees its memory.
- */
+/** Limits the blocks of the proposer's slots. Commands never wait. */
 final class OrderingLimit {
-  /**
-   * A node holds all blocks of a slot at once, also if its directory has filled since its report.
-   */
+  /** A node writes all blocks of a slot in one turn, and a callback pins them together. */
   private static final long MAX_SLOT_BYTES = 16 << 20;
 
   private final Lanes lanes;
 
-  /** By node id, the {@link SlotLog#getTotalBytes} from which no further block is ordered. */
+  /** By limit id, the {@link SlotLog#getTotalBytes} from which no further block is ordered. */
   private final Map<Long, Long> limits = new HashMap<>();
 
-  private long minLimit = Long.MAX_VALUE;
-  private boolean isMinLimitStale;
   private long maxSlotBytes = MAX_SLOT_BYTES;
 
   OrderingLimit(Lanes lanes) {
@@ -33,13 +26,11 @@ final class OrderingLimit {
   }
 
   /** See {@code GroupLog.limitOrdering}. */
-  void setLimit(SlotLog log, long nodeId, long executedSlot, long byteCount) {
+  void setLimit(SlotLog log, long limitId, long slotIndex, long byteCount) {
     if (byteCount == Long.MAX_VALUE) {
-      isMinLimitStale |= limits.remove(nodeId) != null;
+      limits.remove(limitId);
     } else {
-      long decidedSlot = Math.min(executedSlot, log.getDecidedIndex());
-      limits.put(nodeId, log.getTotalBytes(decidedSlot) + byteCount);
-      isMinLimitStale = true;
+      limits.put(limitId, log.getTotalBytes(slotIndex) + byteCount);
     }
   }
 
@@ -48,10 +39,7 @@ final class OrderingLimit {
   }
 
   long getAvailableBytes(SlotLog log) {
-    if (isMinLimitStale) {
-      isMinLimitStale = false;
-      minLimit = limits.values().stream().reduce(Long.MAX_VALUE, Math::min);
-    }
+    long minLimit = limits.values().stream().reduce(Long.MAX_VALUE, Math::min);
     return minLimit - log.getTotalBytes(log.getLastIndex());
   }
 

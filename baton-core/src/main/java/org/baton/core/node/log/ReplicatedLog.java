@@ -215,8 +215,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   }
 
   @Override
-  public void limitOrdering(long nodeId, long executedSlot, long byteCount) {
-    orderingLimit.setLimit(getReplica().getLog(), nodeId, executedSlot, byteCount);
+  public void limitOrdering(long limitId, long slotIndex, long byteCount) {
+    orderingLimit.setLimit(getReplica().getLog(), limitId, slotIndex, byteCount);
     gate.update(getReplica());
   }
 
@@ -254,19 +254,6 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
             .getLog()
             .wasDecidedBefore(
                 getHeldIndex() + 1, clock.getNanos() - TimingConfig.DEFAULT.getGracePeriodNanos()));
-  }
-
-  /** Returns the stable slot of the last decided checkpoint that is not executed, or 0. */
-  public long findPendingStableSlot() {
-    SlotLog log = getReplica().getLog();
-    for (long index = log.getDecidedIndex(); index > getReplica().getExecutedIndex(); index--) {
-      for (Command command : requireNonNull(log.find(index)).commands()) {
-        if (command instanceof Command.Checkpoint checkpoint) {
-          return checkpoint.stableSlot();
-        }
-      }
-    }
-    return 0;
   }
 
   public SavedReplica saveReplica() {

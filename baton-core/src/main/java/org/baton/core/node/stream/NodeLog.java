@@ -3,14 +3,9 @@ package org.baton.core.node.stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.baton.core.block.Block;
@@ -22,79 +17,63 @@ import org.baton.core.memory.Reserve;
 import org.baton.core.node.block.BlockLog;
 import org.baton.core.node.block.BlockStoreModule;
 import org.baton.core.system.Counters;
-import org.baton.core.text.PlainTextLogger;
-import org.baton.core.timing.TimingConfig;
 import org.baton.spi.service.BlockId;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 
 /**
  * The delegate's side of the node's log. It is <b>enabled</b> only while another process is
  * attached, so a lone member copies and encodes nothing.
+ *
+ * <p>The log keeps what a successor needs, and what the members have yet to consume. When it runs
+ * short, it <b>overruns</b> the members that need its oldest part, and they read that from the
+ * history.
  */
 public final class NodeLog implements BlockLog {
-  private static final Logger LOG = PlainTextLogger.getLogger(NodeLog.class);
-
   /** Bounds the time for which copies of retained blocks occupy the protocol thread. */
   private static final long MAX_COPIED_BYTES_PER_TURN = 16 << 20;
 
-  /** How long the log is retained for a silent reader that is not one of the node's members. */
-  private static final long MAX_READER_SILENCE_NANOS = TimingConfig.DEFAULT.removalDeadlineNanos();
-
-  /** Truncations in a shortage are 100 ms apart. A checkpoint usually frees memory sooner. */
-  private static final int MAX_TRUNCATIONS_WITH_REFUSED_SLOT = 5;
-
-  /** Exceeds the largest slot. */
-  private static final long MAX_UNLOADED_BYTES = 20 << 20;
-
   private final NodeMemory memory;
   private final LogWriter writer;
-  private final UnloadedBlocks unloadedBlocks;
-  private final long delegateId;
   private final Counters.Counter shortageCount;
+  private final Counters.Counter overrunCount;
 
   /** The blocks that the store may still retain, in the order of their positions. */
   private final SequencedMap<BlockId, Long> blockPositions = new LinkedHashMap<>();
 
+  /** Those of {@link #blockPositions} to which a future record of the stream can refer. */
+  private final SequencedMap<BlockId, Long> unresolvedPositions = new LinkedHashMap<>();
+
   private final ArrayDeque<BlockId> unloggedBlocks = new ArrayDeque<>();
-
-  /** Until the group's state is known, every reader may be a member. */
-  private LongPredicate isMember = _ -> true;
-
-  private long recoveryPosition = Long.MAX_VALUE;
   private boolean enabled;
-  private long unorderedOwnBytes;
-  private @Nullable LogSpace lastSpace;
+
+  // The last measurement.
+  private LogSpace space;
   private long measuredEnd;
-  private long publishedFloorPosition;
-  private long publishedStableSlot;
 
-  /** No member retains an unloaded block once this slot is stable. */
-  private long lastUnloadedSlot;
-
-  /** A block was refused since the last truncation. */
+  /** A block has found no space since the last truncation. */
   private boolean hasRefusedBlock;
 
-  /** Memory was short between the last two truncations. */
-  private boolean hadShortage;
+  private boolean isShort;
+  private boolean isTruncationDue;
+  private long truncatedEnd;
 
-  /** The blocks of a slot were refused since the last truncation. */
-  private boolean hasRefusedSlot;
+  /** The log's checkpoint at the last tick. */
+  private long tickPosition;
 
-  private int truncationsWithRefusedSlot;
-  private boolean isDiscardDue;
-  private boolean isCompactionDue;
+  /** The checkpoint one tick earlier. A member that keeps up needs nothing before it. */
+  private long maxOverrunPosition;
+
+  /** The end of the log when this term last published a record from which members can resume. */
+  private long resumePosition = NodeMemory.NO_POSITION;
 
   private boolean needsWakeUp;
   private List<MemberSlot> membersToWake = List.of();
 
-  public NodeLog(
-      NodeMemory memory, LogWriter writer, UnloadedBlocks unloadedBlocks, Counters counters) {
-    this.unloadedBlocks = unloadedBlocks;
+  public NodeLog(NodeMemory memory, LogWriter writer, Counters counters) {
     this.shortageCount = counters.register("node_memory_shortages");
+    this.overrunCount = counters.register("node_log_overruns");
     this.memory = memory;
     this.writer = writer;
-    this.delegateId = writer.getState().delegateId();
+    measureSpace();
   }
 
   public NodeMemory getMemory() {
@@ -110,26 +89,14 @@ public final class NodeLog implements BlockLog {
     return enabled;
   }
 
-  /** Keeps the records from {@code position} on, which a successor needs. */
-  public void setRecoveryPosition(long position) {
-    recoveryPosition = position;
-  }
-
   /** Returns the lowest position to which a future record of the stream can refer. */
   public long getFloorPosition() {
-    return blockPositions.isEmpty() ? writer.getEnd() : blockPositions.firstEntry().getValue();
+    return getFirstPosition(unresolvedPositions);
   }
 
-  /** Tells whether the memory is full, and cannot be reused until a silent member has read it. */
-  boolean isBlockedBySilentMember() {
-    return writer.isUsingReserve()
-        && memory.listMembers().stream()
-            .anyMatch(
-                it ->
-                    it.isAlive()
-                        && isMember.test(it.getMemberId())
-                        && it.getSilenceNanos() > TimingConfig.DEFAULT.getGracePeriodNanos())
-        && !writer.hasUnreservedSpace();
+  /** Returns the position of the oldest block that a successor needs, or the end. */
+  public long getFirstBlockPosition() {
+    return getFirstPosition(blockPositions);
   }
 
   /** Publishes the records of a turn. Returns false if another member has taken over. */
@@ -154,36 +121,20 @@ public final class NodeLog implements BlockLog {
     for (Block block : blocks) {
       byteCount += blockPositions.containsKey(block.getId()) ? 0 : block.getSharedByteCount();
     }
-    if (enabled && byteCount > 0 && byteCount > estimateSpace(byteCount).getHoldableBytes()) {
-      hasRefusedBlock = true;
-      hasRefusedSlot = true;
-      return false;
+    if ((!enabled || hasSpace(byteCount)) && blocks.stream().allMatch(this::tryAddBlock)) {
+      return true;
     }
-    if (!blocks.stream().allMatch(this::tryAddBlock)) {
-      hasRefusedSlot = true;
-      return false;
-    }
-    truncationsWithRefusedSlot = byteCount > 0 ? 0 : truncationsWithRefusedSlot;
-    return true;
+    shortageCount.add(hasRefusedBlock || isShort ? 0 : 1);
+    hasRefusedBlock = true;
+    return false;
   }
 
   @Override
   public boolean tryAddOwnBlock(Block block, long unorderedBytes) {
-    int byteCount = block.getSharedByteCount();
-    if (enabled && byteCount > estimateSpace(byteCount).getWritableBytes(unorderedBytes)) {
-      hasRefusedBlock = true;
-      return false;
-    }
-    return tryAddBlock(block);
-  }
-
-  boolean isShort() {
-    return hadShortage || hasRefusedBlock;
-  }
-
-  /** Returns the size of the further blocks that fit, or Long.MAX_VALUE if the log is disabled. */
-  long measureOrderableBytes() {
-    return enabled ? measureSpace().getOrderableBytes(unorderedOwnBytes) : Long.MAX_VALUE;
+    return (!enabled
+            || unorderedBytes == 0
+            || unorderedBytes + block.getSharedByteCount() <= space.getMaxUnorderedBytes())
+        && tryAddBlocks(List.of(block));
   }
 
   /**
@@ -192,112 +143,139 @@ public final class NodeLog implements BlockLog {
    */
   public void beginTurn(BlockStoreModule store) {
     enabled = memory.hasOtherMembers();
-    unorderedOwnBytes = store.getUnorderedOwnBytes();
-    if (!enabled || unloggedBlocks.isEmpty()) {
-      return;
-    }
-    long maxEnd = writer.getEnd() + Math.min(MAX_COPIED_BYTES_PER_TURN, measureOrderableBytes());
+    long maxEnd = writer.getEnd() + MAX_COPIED_BYTES_PER_TURN;
     while (enabled && !unloggedBlocks.isEmpty()) {
       Block block = store.findBlock(unloggedBlocks.element());
-      enabled = block == null || (writer.getEnd() < maxEnd && tryAppendBlock(block));
+      enabled =
+          block == null
+              || (writer.getEnd() < maxEnd
+                  && hasSpace(block.getSharedByteCount())
+                  && tryAppendBlock(block));
       if (enabled) {
         unloggedBlocks.remove();
       }
     }
   }
 
-  /**
-   * Appends the oldest blocks again, if they keep a short memory from being reused, and tells
-   * whether it did. Otherwise one block that waits for a majority, or for free memory, would retain
-   * all later records.
-   */
-  public boolean tryRelocateBlocks(BlockStoreModule store) {
-    boolean isDue = isCompactionDue && hasReclaimableRecords(store);
-    isCompactionDue = false;
-    if (!isDue) {
-      return false;
-    }
-    long oldEnd = writer.getEnd();
-    long maxEnd = oldEnd + (long) LogSpace.COMPACTION_CHUNK_COUNT * memory.getChunkBytes();
-    while (getFloorPosition() < oldEnd && writer.getEnd() < maxEnd) {
-      Block block = store.detachBlock(blockPositions.firstEntry().getKey());
-      if (block == null) {
-        blockPositions.pollFirstEntry();
-      } else if (!tryAppendBlock(block)) {
-        break;
+  /** Tells whether an overrun member has asked for a record from which it can resume. */
+  public boolean isResumeRequested() {
+    for (MemberSlot member : memory.listMembers()) {
+      if (member.getResumePosition() > resumePosition) {
+        return true;
       }
     }
-    publishFloor();
-    return true;
+    return false;
   }
 
-  /** Returns true once after each truncation that followed a shortage. */
-  public boolean pollDiscardDue() {
-    boolean isDue = isDiscardDue;
-    isDiscardDue = false;
-    return isDue;
+  /**
+   * Follows the turn's records of the stream. Forgets the blocks that the store has released, and
+   * decides whether this turn truncates the log: after each chunk, at each tick, and for a block
+   * that found no space.
+   */
+  public void endStream(BlockStoreModule store) {
+    while (!blockPositions.isEmpty()
+        && store.findBlock(blockPositions.firstEntry().getKey()) == null) {
+      unresolvedPositions.remove(blockPositions.pollFirstEntry().getKey());
+    }
+    while (!unloggedBlocks.isEmpty() && store.findBlock(unloggedBlocks.element()) == null) {
+      unloggedBlocks.remove();
+    }
+    isTruncationDue |= hasRefusedBlock || writer.getEnd() - truncatedEnd >= memory.getChunkBytes();
+    if (isTruncationDue) {
+      measureSpace();
+      isShort = hasRefusedBlock || space.isShort();
+      hasRefusedBlock = false;
+    }
+  }
+
+  /** No future record of the stream refers to the blocks that match {@code filter}. */
+  public void resolveBlocks(Predicate<BlockId> filter) {
+    unresolvedPositions.keySet().removeIf(filter);
+  }
+
+  /** Tells whether this turn must free memory. */
+  public boolean isCompactionDue() {
+    return isTruncationDue && isShort;
   }
 
   /** Gives up the records of some blocks. The store adds those again before a slot needs them. */
   public void discardBlocks(Predicate<BlockId> filter) {
     blockPositions.keySet().removeIf(filter);
-  }
-
-  /** Tells whether the next slot has lacked memory for so long that no checkpoint will free any. */
-  public boolean isSlotBlocked() {
-    return truncationsWithRefusedSlot >= MAX_TRUNCATIONS_WITH_REFUSED_SLOT;
+    unresolvedPositions.keySet().removeIf(filter);
   }
 
   /**
-   * Gives up the oldest records of {@code executedIds}, which the node retains only for other
-   * nodes. Each member retains those blocks in its own process until {@code slotIndex} is stable.
+   * Appends old blocks again, and returns the position before which a successor's other records
+   * should be appended again too. The log is freed from its start, so one block that waits for a
+   * majority would otherwise retain all later records, and extend every member's pins.
    */
-  public void unloadBlocks(Set<BlockId> executedIds, long slotIndex, BlockStoreModule store) {
-    long byteCount = 0;
-    List<Long> positions = new ArrayList<>();
-    Iterator<Map.Entry<BlockId, Long>> entries = blockPositions.entrySet().iterator();
-    while (entries.hasNext() && byteCount < MAX_UNLOADED_BYTES) {
-      Map.Entry<BlockId, Long> entry = entries.next();
-      if (executedIds.contains(entry.getKey())) {
-        Block block = requireNonNull(store.detachBlock(entry.getKey()));
-        unloadedBlocks.retainBlock(block, slotIndex);
-        byteCount += block.getSharedByteCount();
-        positions.add(entry.getValue());
-        entries.remove();
-      }
+  public long renewOldBlocks(BlockStoreModule store) {
+    if (isTruncationDue) {
+      renewBlocks(unresolvedPositions, writer.getEnd() - space.getReclaimedBytes(), store);
     }
-    truncationsWithRefusedSlot = 0;
-    if (!positions.isEmpty()) {
-      // Readers pin the range until they read a higher floor, which follows this record.
-      long endPosition = writer.getNextPosition(positions.getLast());
-      writer.append(
-          RecordTypes.UNLOADED_RANGE,
-          3 * Long.BYTES,
-          body -> body.putLong(slotIndex).putLong(positions.getFirst()).putLong(endPosition));
-      lastUnloadedSlot = slotIndex;
+    if (!isCompactionDue()) {
+      return 0;
     }
-  }
-
-  /** Frees this member's copies up to {@code stableSlot}, and has the followers free theirs. */
-  public void releaseUnloadedBlocks(long stableSlot) {
-    unloadedBlocks.releaseBlocks(stableSlot);
-    if (enabled && publishedStableSlot < Math.min(stableSlot, lastUnloadedSlot)) {
-      publishedStableSlot = stableSlot;
-      writer.append(RecordTypes.STABLE_SLOT, Long.BYTES, body -> body.putLong(stableSlot));
-    }
+    renewBlocks(blockPositions, getReclaimedEnd(), store);
+    return Math.min(getReclaimedEnd(), getFirstBlockPosition());
   }
 
   /**
-   * Returns the blocks that match {@code filter}, of those that predecessors have unloaded up to
-   * {@code executedSlot}. The caller releases them.
+   * Ends a turn. Gives up the records that no member needs, and those that only lagging members
+   * need if the log is short. A successor needs those from {@code checkpoint} on.
    */
-  public List<Block> restoreUnloadedBlocks(long executedSlot, Predicate<BlockId> filter) {
-    lastUnloadedSlot = executedSlot;
-    return unloadedBlocks.shareBlocks(filter);
+  public void truncate(long checkpoint) {
+    writer.setFloor(getFloorPosition());
+    if (!isTruncationDue) {
+      return;
+    }
+    isTruncationDue = false;
+    long start = writer.getState().start();
+    long minPosition = isShort ? Math.clamp(maxOverrunPosition, start, getReclaimedEnd()) : start;
+    long position = Math.min(checkpoint, getFirstBlockPosition());
+    for (MemberSlot member : memory.listMembers()) {
+      position = Math.min(position, member.findRequiredPosition(minPosition));
+    }
+    for (MemberSlot member : isShort ? memory.listMembers() : List.<MemberSlot>of()) {
+      overrunCount.add(member.findRequiredPosition(start) < position ? 1 : 0);
+    }
+    writer.truncate(position);
+    if (isShort && enabled) {
+      writer.padShortLog(RecordTypes.PADDING);
+    }
+    truncatedEnd = writer.getEnd();
   }
 
-  void setMemberIds(List<Long> memberIds) {
-    isMember = Set.copyOf(memberIds)::contains;
+  /** A predecessor has appended this block. Called in the order of the positions. */
+  public void restoreBlock(BlockId id, long position) {
+    blockPositions.putLast(id, position);
+    if (position >= writer.getState().floor()) {
+      unresolvedPositions.putLast(id, position);
+    }
+  }
+
+  /** Called about every 100 ms while slots are executed or the log is short. */
+  void recordTick() {
+    maxOverrunPosition = tickPosition;
+    tickPosition = Math.max(writer.getState().checkpoint(), writer.getState().start());
+    isTruncationDue = true;
+  }
+
+  /** Precedes the record from which overrun members resume. */
+  void markResumePosition() {
+    resumePosition = writer.getEnd();
+    needsWakeUp = true;
+  }
+
+  boolean isShort() {
+    return isShort || hasRefusedBlock;
+  }
+
+  /** Returns Long.MAX_VALUE if the node has no log. */
+  long getMaxUndurableBytes() {
+    return memory.getLogCapacityBytes() == 0
+        ? Long.MAX_VALUE
+        : measureSpace().getMaxUndurableBytes();
   }
 
   void wakeMembersAfterCommit(List<MemberSlot> members) {
@@ -312,110 +290,69 @@ public final class NodeLog implements BlockLog {
     needsWakeUp = true;
   }
 
-  /** A predecessor has appended this block. Called in the order of the positions. */
-  public void restoreBlock(BlockId id, long position) {
-    blockPositions.putLast(id, position);
-  }
-
   long getBlockPosition(BlockId id) {
     return requireNonNull(blockPositions.get(id), () -> id + " is not in the node's log");
   }
 
-  public void forgetReleasedBlocks(BlockStoreModule store) {
-    while (!blockPositions.isEmpty()
-        && store.findBlock(blockPositions.firstEntry().getKey()) == null) {
-      blockPositions.pollFirstEntry();
-    }
-    while (!unloggedBlocks.isEmpty() && store.findBlock(unloggedBlocks.element()) == null) {
-      unloggedBlocks.remove();
-    }
+  private long getFirstPosition(SequencedMap<BlockId, Long> positions) {
+    return positions.isEmpty() ? writer.getEnd() : positions.firstEntry().getValue();
+  }
+
+  /** Returns the end of the oldest part of the published log. */
+  private long getReclaimedEnd() {
+    return Math.min(writer.getState().start() + space.getReclaimedBytes(), writer.getState().end());
   }
 
   /**
-   * Gives up the records that every reader has pinned for itself, and that no successor needs. A
-   * member keeps its records however long it is silent, because the majority may depend on it.
+   * Copies the blocks before {@code end}, if the other records between all of them are worth it.
    */
-  void truncate() {
-    updateShortage();
-    long maxSilenceNanos =
-        hadShortage ? TimingConfig.DEFAULT.getMaxHealthySilenceNanos() : MAX_READER_SILENCE_NANOS;
-    long position = Math.min(getFloorPosition(), recoveryPosition);
-    // Copies free nothing while a reader holds the start back.
-    isCompactionDue = hadShortage && position <= writer.getStart();
-    for (MemberSlot member : memory.listMembers()) {
-      if (member.getMemberId() == delegateId
-          || (isMember.test(member.getMemberId()) && member.isAlive())
-          || (member.getSilenceNanos() < maxSilenceNanos && !member.hasStoppedReading())) {
-        position = Math.min(position, member.getAcknowledgedPosition());
-      }
+  private void renewBlocks(
+      SequencedMap<BlockId, Long> positions, long end, BlockStoreModule store) {
+    if (getFirstPosition(positions) >= end) {
+      return;
     }
-    writer.truncate(position);
-    if (hadShortage) {
-      writer.padShortLog(RecordTypes.PADDING);
-      if (getFloorPosition() - publishedFloorPosition >= memory.getChunkBytes()) {
-        publishFloor();
-      }
-    }
-  }
-
-  /**
-   * Readers otherwise release their pins only at the next executed slot, which may need that
-   * memory.
-   */
-  private void publishFloor() {
-    publishedFloorPosition = getFloorPosition();
-    writer.append(RecordTypes.FLOOR, Long.BYTES, body -> body.putLong(publishedFloorPosition));
-    wakeFollowersAfterCommit();
-  }
-
-  private void updateShortage() {
-    boolean isShort = enabled && (measureOrderableBytes() == 0 || hasRefusedBlock);
-    if (isShort && !hadShortage) {
-      LOG.warn(
-          "the shared memory directory is full; new messages wait until this node's log of {} bytes shrinks",
-          writer.getEnd() - writer.getStart());
-      shortageCount.increment();
-    }
-    hadShortage = isShort;
-    isDiscardDue = isShort;
-    hasRefusedBlock = false;
-    truncationsWithRefusedSlot = hasRefusedSlot ? truncationsWithRefusedSlot + 1 : 0;
-    hasRefusedSlot = false;
-  }
-
-  private LogSpace measureSpace() {
-    lastSpace = writer.measureSpace(isMember);
-    measuredEnd = writer.getEnd();
-    return lastSpace;
-  }
-
-  /** Measures once for each chunk, unless the memory is short. */
-  private LogSpace estimateSpace(long byteCount) {
-    return lastSpace == null
-            || isShort()
-            || writer.getEnd() + byteCount - measuredEnd > memory.getChunkBytes()
-        ? measureSpace()
-        : lastSpace;
-  }
-
-  /** Tells whether the records between the retained blocks are worth a copy of those. */
-  private boolean hasReclaimableRecords(BlockStoreModule store) {
     long blockBytes =
-        blockPositions.keySet().stream()
+        positions.keySet().stream()
             .flatMap(id -> Stream.ofNullable(store.findBlock(id)))
             .mapToLong(Block::getSharedByteCount)
             .sum();
-    long otherBytes = writer.getEnd() - writer.getStart() - blockBytes;
-    return otherBytes >= Math.max(memory.getChunkBytes(), blockBytes / 4);
+    long otherBytes = writer.getEnd() - getFirstPosition(positions) - blockBytes;
+    if (otherBytes < Math.max(memory.getChunkBytes(), blockBytes / 4)) {
+      return;
+    }
+    long maxEnd = writer.getEnd() + MAX_COPIED_BYTES_PER_TURN;
+    while (getFirstPosition(positions) < end && writer.getEnd() < maxEnd) {
+      BlockId id = positions.firstEntry().getKey();
+      Block block = store.findBlock(id);
+      boolean isResolved = !unresolvedPositions.containsKey(id);
+      if (block == null) {
+        blockPositions.remove(id);
+      } else if (!tryAppendBlock(block)) {
+        return;
+      }
+      if (block == null || isResolved) {
+        unresolvedPositions.remove(id);
+      }
+    }
+  }
+
+  private LogSpace measureSpace() {
+    space = writer.measureSpace();
+    measuredEnd = writer.getEnd();
+    return space;
+  }
+
+  /** A record takes at most twice its size, so this rarely has to measure. */
+  private boolean hasSpace(long byteCount) {
+    long appendedBytes = writer.getEnd() - measuredEnd + byteCount;
+    return byteCount == 0
+        || 2 * appendedBytes <= space.getWritableBytes()
+        || byteCount <= measureSpace().getWritableBytes();
   }
 
   private boolean tryAddBlock(Block block) {
-    if (blockPositions.containsKey(block.getId())) {
-      return true;
-    }
-    boolean isAdded = enabled ? tryAppendBlock(block) : unloggedBlocks.add(block.getId());
-    hasRefusedBlock |= !isAdded;
-    return isAdded;
+    return blockPositions.containsKey(block.getId())
+        || (enabled ? tryAppendBlock(block) : unloggedBlocks.add(block.getId()));
   }
 
   private boolean tryAppendBlock(Block block) {
@@ -424,6 +361,7 @@ public final class NodeLog implements BlockLog {
             RecordTypes.BLOCK, block.getSharedByteCount(), Reserve.NONE, block::writeShared);
     if (position != NodeMemory.NO_POSITION) {
       blockPositions.putLast(block.getId(), position);
+      unresolvedPositions.putLast(block.getId(), position);
     }
     return position != NodeMemory.NO_POSITION;
   }

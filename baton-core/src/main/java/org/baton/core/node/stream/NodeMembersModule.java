@@ -117,7 +117,6 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
     Membership membership = start.state().membership();
     Node node = membership.findNode(nodeLog.getMemory().getNodeId()).orElseThrow();
     memberIds = node.listMemberIds();
-    nodeLog.setMemberIds(memberIds);
     Set<Long> followerIds = new HashSet<>(memberIds);
     followerIds.remove(getDelegateId());
     followers.keySet().retainAll(followerIds);
@@ -190,12 +189,12 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
 
   @Override
   public long getUnstableLogBytes() {
-    return nodeLog.getWriter().getEnd() - nodeLog.getFloorPosition();
+    return nodeLog.getWriter().getEnd() - nodeLog.getFirstBlockPosition();
   }
 
   @Override
-  public long measureOrderableBytes() {
-    return nodeLog.measureOrderableBytes();
+  public long getMaxUndurableBytes() {
+    return nodeLog.getMaxUndurableBytes();
   }
 
   @Override

@@ -16,17 +16,8 @@ public final class RecordTypes {
   /** An executed slot of which every member's modules are notified. */
   public static final int EXECUTED_WITH_STATE = 6;
 
-  /** {@link NodeLog#getFloorPosition} in a shortage, when no executed slot may follow for long. */
-  public static final int FLOOR = 7;
-
-  /**
-   * A slot index, and the start and the end of a range of positions. Each member retains the blocks
-   * in that range until the slot is stable. See {@link UnloadedBlocks}.
-   */
-  public static final int UNLOADED_RANGE = 9;
-
-  /** The stable slot, for as long as a member may retain unloaded blocks. */
-  public static final int STABLE_SLOT = 10;
+  /** A notice from which an overrun member can resume. Every member's modules are notified. */
+  public static final int SKIPPED = 7;
 
   // What a successor needs. See TakeoverLog.
   public static final int SLOT = 16;
@@ -40,6 +31,6 @@ public final class RecordTypes {
   private RecordTypes() {}
 
   public static boolean isStream(int type) {
-    return type >= EXECUTED && type <= STABLE_SLOT && type != PADDING;
+    return type >= EXECUTED && type <= SKIPPED;
   }
 }

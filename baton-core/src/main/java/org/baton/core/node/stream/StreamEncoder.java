@@ -90,6 +90,10 @@ final class StreamEncoder {
               RecordTypes.DURABLE,
               2 * Long.BYTES,
               body -> body.putLong(slotIndex).putLong(snapshotTurnId));
+      case StreamRecord.Skipped skipped -> {
+        previousState = Optional.of(skipped.state());
+        writer.append(RecordTypes.SKIPPED, NOTICE_CODEC.encode(skipped));
+      }
       case StreamRecord.Notice notice ->
           writer.append(RecordTypes.NOTICE, NOTICE_CODEC.encode(notice));
     }

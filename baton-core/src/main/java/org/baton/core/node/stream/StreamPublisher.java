@@ -1,7 +1,10 @@
 package org.baton.core.node.stream;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Flow;
 import org.baton.core.service.Group;
@@ -22,6 +25,16 @@ import org.baton.spi.service.Timer;
 
 /** Collects the records for the node's members, and adds the node's status. */
 public final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events {
+  /** The last record of each of these types holds until the next, so it follows a gap again. */
+  private static final Set<Class<?>> LASTING_TYPES =
+      Set.of(
+          StreamRecord.Durable.class,
+          StreamRecord.Grant.class,
+          StreamRecord.Linked.class,
+          StreamRecord.MarkerRequested.class,
+          StreamRecord.Closed.class);
+
+  private final Map<Class<?>, StreamRecord> lastingRecords = new LinkedHashMap<>();
   private final Archives archives;
   private final NodeMembers members;
   private final PeerLiveness liveness;
@@ -29,7 +42,7 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
   private final StreamEncoder encoder;
   private final WakeUpCoalescer wakeUps;
   private final Timer statusTimer;
-  private final Timer truncationTimer;
+  private final Timer tickTimer;
   private final Flow flow;
   private final Counters.Counter checkpointCount;
   private final Counters.Counter throttledCheckpointCount;
@@ -40,7 +53,7 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
 
   private boolean throttled;
   private boolean isStatusDue;
-  private boolean isTruncationDue;
+  private boolean isTickDue;
   private boolean hasEntered;
 
   public StreamPublisher(ModuleContext context, LocalMember local, NodeLog log) {
@@ -48,7 +61,7 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
     this.encoder = new StreamEncoder(log);
     this.wakeUps = new WakeUpCoalescer(context, log, local.platform().getCrowding());
     this.statusTimer = new Timer(context, () -> isStatusDue = true);
-    this.truncationTimer = new Timer(context, () -> isTruncationDue = true);
+    this.tickTimer = new Timer(context, () -> isTickDue = true);
     this.members = context.require(NodeMembers.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.archives = context.require(Archives.SERVICE);
@@ -65,6 +78,13 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
       closingRecords.add(record);
     } else {
       records.add(record);
+    }
+    if (LASTING_TYPES.contains(record.getClass())) {
+      lastingRecords.put(record.getClass(), record);
+    } else if (record instanceof StreamRecord.Skipped) {
+      log.markResumePosition();
+      List.copyOf(lastingRecords.values()).forEach(this::publish);
+      isStatusDue = true;
     }
   }
 
@@ -85,23 +105,18 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
 
   /** Also appends the records to the node's log. Called when the stack is idle. */
   public List<StreamRecord> takeRecords() {
-    if (isStatusDue || isTruncationDue) {
-      isTruncationDue = false;
-      truncationTimer.cancel();
-      log.truncate();
+    if (isStatusDue || isTickDue) {
+      isTickDue = false;
+      tickTimer.cancel();
+      log.recordTick();
     }
     if (log.isShort()) {
       // A node that cannot hold its next slot executes no checkpoint.
-      truncationTimer.scheduleIfIdle(TimingConfig.DEFAULT.getHeartbeatIntervalNanos());
+      tickTimer.scheduleIfIdle(TimingConfig.DEFAULT.getHeartbeatIntervalNanos());
     }
     if (isStatusDue) {
       isStatusDue = false;
-      // A node without a majority cannot evict that member. It appends no other records, so its
-      // reserve lasts.
-      if (!log.isBlockedBySilentMember()) {
-        records.add(
-            new StreamRecord.Status(throttled, archives.describeMembers(), listLaggardIds()));
-      }
+      records.add(new StreamRecord.Status(throttled, archives.describeMembers(), listLaggardIds()));
     }
     records.addAll(closingRecords);
     closingRecords.clear();

@@ -1,7 +1,6 @@
 package org.baton.core.node.takeover;
 
 import io.netty.buffer.ByteBufAllocator;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.baton.api.Peer;
@@ -59,6 +59,8 @@ public final class TakeoverLog {
   record SavedResults(
       SavedExecution execution, SavedDurability durability, Map<Long, Long> silences) {}
 
+  private record SavedSlot(Slot slot, long position) {}
+
   private final NodeLog nodeLog;
   private final LogWriter writer;
   private final Modules modules;
@@ -67,9 +69,9 @@ public final class TakeoverLog {
   private final SavedValue<SavedResults> savedResults;
 
   /** The last record of each slot index. */
-  private final TreeMap<Long, Long> slotPositions = new TreeMap<>();
+  private final TreeMap<Long, SavedSlot> savedSlots = new TreeMap<>();
 
-  /** The values of {@link #slotPositions}, which a compaction takes out of order. */
+  /** The positions of {@link #savedSlots}, which a compaction takes out of order. */
   private final TreeSet<Long> sortedSlotPositions = new TreeSet<>();
 
   private @Nullable SavedResults results;
@@ -83,16 +85,16 @@ public final class TakeoverLog {
     savedResults = new SavedValue<>(writer, RecordTypes.RESULTS, RESULTS_CODEC);
   }
 
-  /** Appends what has changed. Called when the stack is idle, and the log has all its blocks. */
-  public void saveChanges() {
+  /**
+   * Appends what has changed, and returns the position from which a successor reads. Called after
+   * the turn's records of the stream, when the log has all its blocks.
+   */
+  public long saveChanges() {
     SavedReplica replica = modules.log().saveReplica();
     for (Slot slot : modules.log().takeUnsavedSlots(results == null)) {
-      setSlotPosition(slot.index(), writer.append(RecordTypes.SLOT, SLOT_CODEC.encode(slot)));
+      setSlotPosition(slot, writer.append(RecordTypes.SLOT, SLOT_CODEC.encode(slot)));
     }
     retainSlotsOf(replica);
-    if (nodeLog.tryRelocateBlocks(modules.store())) {
-      relocateSlots();
-    }
     Map<Long, Long> silences = modules.liveness().saveSilences();
     if (results == null
         || !results.silences().equals(silences)
@@ -100,17 +102,21 @@ public final class TakeoverLog {
       results =
           new SavedResults(
               modules.delivery().saveExecution(), modules.durability().save(), silences);
+      SavedExecution execution = results.execution();
+      nodeLog.resolveBlocks(
+          id -> execution.isResolved(id) || modules.store().findBlock(id) == null);
     }
-    long retainedPosition = nodeLog.getFloorPosition();
-    if (!slotPositions.isEmpty()) {
+    renewSlots(nodeLog.renewOldBlocks(modules.store()));
+    long retainedPosition = nodeLog.getFirstBlockPosition();
+    if (!savedSlots.isEmpty()) {
       retainedPosition = Math.min(retainedPosition, sortedSlotPositions.first());
     }
     long position = Math.min(retainedPosition, savedReplica.save(replica, retainedPosition));
     position =
         Math.min(position, savedState.save(modules.delivery().saveState(), retainedPosition));
     position = Math.min(position, savedResults.save(results, retainedPosition));
-    nodeLog.setRecoveryPosition(position);
     writer.setCheckpoint(position);
+    return position;
   }
 
   /** No successor is left, and the records will become outdated. */
@@ -119,32 +125,25 @@ public final class TakeoverLog {
     savedReplica.clear();
     savedState.clear();
     savedResults.clear();
-    nodeLog.setRecoveryPosition(Long.MAX_VALUE);
     writer.setCheckpoint(NodeMemory.NO_POSITION);
   }
 
   /**
-   * Gives the new modules of {@code node} the state of its last commit. It copies only the blocks
-   * that this member will deliver, because those may outlive the term. The others wait for a
-   * lagging node, and may be gigabytes.
+   * Gives the new modules of {@code node} the state of its last commit. It copies the blocks in
+   * their compressed form, so the delegate pins none of them.
    */
   public void restoreModules(Peer node, ByteBufAllocator allocator) {
     Map<Integer, Long> lastPositions = new HashMap<>();
-    Map<Long, Slot> slots = new HashMap<>();
-    Map<BlockId, Block> blocksById = new LinkedHashMap<>();
+    SequencedMap<BlockId, Long> blockPositions = new LinkedHashMap<>();
     for (long position = writer.getState().checkpoint();
         position < writer.getEnd();
         position = writer.getNextPosition(position)) {
       int type = writer.getType(position);
       lastPositions.put(type, position);
       if (type == RecordTypes.BLOCK) {
-        Block block = Block.borrow(writer.read(position), allocator);
-        blocksById.put(block.getId(), block);
-        nodeLog.restoreBlock(block.getId(), position);
+        blockPositions.putLast(Block.borrow(writer.read(position), allocator).getId(), position);
       } else if (type == RecordTypes.SLOT) {
-        Slot slot = SLOT_CODEC.decode(SavedValue.readBytes(writer, position));
-        slots.put(slot.index(), slot);
-        setSlotPosition(slot.index(), position);
+        setSlotPosition(SLOT_CODEC.decode(SavedValue.readBytes(writer, position)), position);
       }
     }
     SavedReplica replica = savedReplica.load(lastPositions);
@@ -154,19 +153,17 @@ public final class TakeoverLog {
     Roster roster = state.state().createRoster(node);
     modules.liveness().restoreSilences(results.silences(), roster);
     SavedExecution execution = results.execution();
-    List<Block> blocks = new ArrayList<>(blocksById.values());
-    blocks.replaceAll(
-        block ->
-            execution.isResolved(block.getId())
-                ? block.viewSmallestForm()
-                : block.retainSmallestForm());
-    // A follower's copies can include unordered blocks, which lay between the unloaded ones.
-    blocks.addAll(
-        nodeLog.restoreUnloadedBlocks(
-            execution.executedSlot(),
-            id ->
-                !blocksById.containsKey(id)
-                    && (execution.isResolved(id) || !roster.isVoter(id.writerId()))));
+    List<Block> blocks = new ArrayList<>();
+    blockPositions.forEach(
+        (id, position) -> {
+          // A block below the floor is resolved, or the predecessor has discarded it.
+          if (position >= writer.getState().floor()
+              || execution.isResolved(id)
+              || !roster.isVoter(id.writerId())) {
+            blocks.add(Block.borrow(writer.read(position), allocator).retainSmallestForm());
+            nodeLog.restoreBlock(id, position);
+          }
+        });
     blocks.sort(Comparator.comparingLong(block -> block.getId().sequence()));
     modules.store().restore(roster, results.execution().lanePositions(), blocks);
     modules.durability().restore(results.durability(), state.state());
@@ -175,44 +172,39 @@ public final class TakeoverLog {
         .restore(state, results.execution(), roster, blocks.stream().map(Block::getId).toList());
     modules
         .log()
-        .restore(replica, slotPositions.keySet().stream().map(slots::get).toList(), roster);
+        .restore(replica, savedSlots.values().stream().map(SavedSlot::slot).toList(), roster);
   }
 
   private void retainSlotsOf(SavedReplica replica) {
-    forgetSlots(slotPositions.headMap(replica.base().index(), true));
-    forgetSlots(slotPositions.tailMap(replica.lastIndex(), false));
+    forgetSlots(savedSlots.headMap(replica.base().index(), true));
+    forgetSlots(savedSlots.tailMap(replica.lastIndex(), false));
   }
 
-  private void forgetSlots(Map<Long, Long> positions) {
-    positions.values().forEach(sortedSlotPositions::remove);
-    positions.clear();
+  private void forgetSlots(Map<Long, SavedSlot> slots) {
+    slots.values().forEach(saved -> sortedSlotPositions.remove(saved.position()));
+    slots.clear();
   }
 
-  private void setSlotPosition(long slotIndex, long position) {
-    Optional.ofNullable(slotPositions.put(slotIndex, position))
-        .ifPresent(sortedSlotPositions::remove);
+  private void setSlotPosition(Slot slot, long position) {
+    Optional.ofNullable(savedSlots.put(slot.index(), new SavedSlot(slot, position)))
+        .ifPresent(previous -> sortedSlotPositions.remove(previous.position()));
     sortedSlotPositions.add(position);
   }
 
-  /**
-   * Appends the slots again that lie before all blocks, as far as there is space. The copies may
-   * use the spare part of the reserve, because the originals can retain every unreserved chunk.
-   */
-  private void relocateSlots() {
-    long floorPosition = nodeLog.getFloorPosition();
-    long maxReserveEnd = writer.getEnd() + writer.measureSpareReserveBytes();
-    for (Map.Entry<Long, Long> slot : slotPositions.entrySet()) {
-      if (slot.getValue() < floorPosition) {
-        ByteBuffer record = writer.read(slot.getValue());
-        int byteCount = record.remaining();
-        Reserve reserve =
-            writer.getEnd() + byteCount < maxReserveEnd ? Reserve.PROTOCOL : Reserve.NONE;
+  /** Appends the slots before {@code end} again, as far as there is space. */
+  private void renewSlots(long end) {
+    if (sortedSlotPositions.lower(end) == null) {
+      return;
+    }
+    for (SavedSlot saved : savedSlots.values()) {
+      if (saved.position() < end) {
+        byte[] bytes = SLOT_CODEC.encode(saved.slot());
         long position =
-            writer.tryAppend(RecordTypes.SLOT, byteCount, reserve, body -> body.put(record));
+            writer.tryAppend(RecordTypes.SLOT, bytes.length, Reserve.NONE, body -> body.put(bytes));
         if (position == NodeMemory.NO_POSITION) {
           return;
         }
-        setSlotPosition(slot.getKey(), position);
+        setSlotPosition(saved.slot(), position);
       }
     }
   }

@@ -20,7 +20,7 @@ import org.baton.spi.service.Timer;
 final class OrderingSuspension {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
 
-  /** Identifies this limit to {@link GroupLog#limitOrdering}. No node has this id. */
+  /** Identifies this limit to {@link GroupLog#limitOrdering}. */
   private static final long LIMIT_ID = 0;
 
   private final GroupLog log;
