@@ -17,6 +17,7 @@ import org.baton.core.node.failover.FailoverModule;
 import org.baton.core.node.flow.FlowModule;
 import org.baton.core.node.health.HealthInspector;
 import org.baton.core.node.health.HealthModule;
+import org.baton.core.node.health.UndurableLimit;
 import org.baton.core.node.liveness.LivenessModule;
 import org.baton.core.node.log.ReplicatedLog;
 import org.baton.core.node.order.EndorserModule;
@@ -124,7 +125,14 @@ public final class NodeStack {
             context -> new ReplacementModule(context, local, services, frames));
     stack.install(FixedModule.RELAY, context -> new RelayModule(context, local));
     stack.install(FixedModule.ENDORSER, context -> new EndorserModule(context, local));
-    DurabilityModule durability = stack.install(FixedModule.DURABILITY, DurabilityModule::new);
+    DurabilityModule durability =
+        stack.install(
+            FixedModule.DURABILITY,
+            context -> {
+              var module = new DurabilityModule(context);
+              context.subscribe(Group.SERVICE, new UndurableLimit(context));
+              return module;
+            });
     stack.install(
         FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));
     var modules = new ReplicatedModules(store, replicatedLog, delivery, durability);
@@ -157,7 +165,8 @@ resumeLog();
     log.beginTurn(store);
     replicatedLog.beginTurn();
     snapshots.releaseStableSlots();
-    if (log.getWriter().pollSignal()) {
+    boolean isSignalled = log.getWriter().pollSignal();
+    if (isSignalled) {
       stack.advanceClock();
       members.pollFollowers(outbox::addRun);
     }
@@ -169,24 +178,24 @@ if (!isDeposed() && snapshots.trySkipAhead()) {
       return List.of();
     }
     snapshots.takeSnapshotIfDue();
-    log.forgetReleasedBlocks(store);
-    log.releaseUnloadedBlocks(delivery.getStableSlot());
-    if (log.isEnabled() && delivery.getEpochStart().isPresent()) {
-      if (log.pollDiscardDue()) {
-        discardUncutBlocks();
-        
-        if (log.isSlotBlocked()) {
-          // The group may need this node's vote to evict the node for which it retains blocks.
-          log.unloadBlocks(delivery.collectPublishedBlockIds(), delivery.getPublishedSlot(), store);
-        }
-      }
-      recovery.saveChanges();
-    } else {
-      recovery.discard();
+    boolean hasEntered = delivery.getEpochStart().isPresent();
+    if (isSignalled && hasEntered && log.isResumeRequested()) {
+      stream.publish(snapshots.describeGap());
     }
     network.publishChangedLinks(stream);
-    delivery.markPublished();
-    return stream.takeRecords();
+    
+    List<StreamRecord> records = stream.takeRecords();
+    log.endStream(store);
+    if (log.isEnabled() && hasEntered) {
+      if (log.isCompactionDue()) {
+        discardUncutBlocks();
+      }
+      log.truncate(recovery.saveChanges());
+    } else {
+      recovery.discard();
+      log.truncate(Long.MAX_VALUE);
+    }
+    return records;
   }
 
   private void resumeLog() {

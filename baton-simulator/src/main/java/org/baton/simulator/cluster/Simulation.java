@@ -25,6 +25,8 @@ public final class Simulation {
           "recoveries_opened",
           "takeovers",
           "node_skips",
+          "node_log_overruns",
+          "node_memory_shortages",
           "ordering_deadlines_missed",
           "slots_relayed",
           "blocks_repaired",

@@ -267,9 +267,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public void markStable(BlockId id, long slotIndex) {
     Lane lane = requireNonNull(lanes.get(id.writerId()));
     Lane.Entry entry = lane.removeEntry(id.sequence());
-    // The node's log may reuse the record of a predecessor's block from now on.
-    Block block = entry.block.copyIfView(allocator);
-    entry.block = block;
+    Block block = entry.block;
     tail.addBlock(slotIndex, entry);
     stableBlocks.add(new StableBlock(slotIndex, block));
     stableBytes += block.getByteCount();
@@ -397,11 +395,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     return transit.pollLinkStalled(writerPeer, sentNanos);
   }
 
-  /** Returns the shared size of the written blocks that are not ordered yet. */
-  public long getUnorderedOwnBytes() {
-    return unorderedOwnBytes;
-  }
-
   public void setBlockLog(BlockLog log) {
     blockLog = log;
   }
@@ -415,15 +408,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public @Nullable Block findBlock(BlockId id) {
     Lane.Entry entry = findEntry(id);
     return entry == null ? null : entry.block;
-  }
-
-  /** Like {@link #findBlock}, but the block no longer depends on its record in the node's log. */
-  public @Nullable Block detachBlock(BlockId id) {
-    Lane.Entry entry = findEntry(id);
-    if (entry != null) {
-      entry.block = entry.block.copyIfView(allocator);
-    }
-    return findBlock(id);
   }
 
   public RepairTail getTail() {

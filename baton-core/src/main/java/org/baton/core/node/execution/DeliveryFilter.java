@@ -198,7 +198,11 @@ final class DeliveryFilter {
     return orderedIndex;
   }
 
-  long getLastSequence(long senderId) {
+  void setOrderedIndex(long index) {
+ orderedIndex = index;
+ }
+
+ long getLastSequence(long senderId) {
     Sender sender = senders.get(senderId);
     return sender == null ? 0 : sender.lastSequence;
   }

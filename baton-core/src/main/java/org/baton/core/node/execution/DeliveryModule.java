@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
@@ -33,6 +32,7 @@ import org.baton.core.slot.Position;
 import org.baton.core.slot.RunSequence;
 import org.baton.core.slot.Slot;
 import org.baton.core.slot.SlotEvent;
+import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
@@ -79,11 +79,6 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private long stableSlot;
  private long settledEpoch;
   private boolean isMemoryLimited;
-
-  /**
-   * The last slot that is in the node's stream, for which its blocks had to be in the node's log.
-   */
-  private long publishedSlot;
 
   /** The state that has removed this node. */
   private @Nullable GroupState finalState;
@@ -154,18 +149,14 @@ public final class DeliveryModule implements ProtocolModule, Group {
     return isMemoryLimited;
   }
 
+  @Override
+  public long countExcessHeldBytes() {
+    return Math.max(filter.countHeldBytes() - MAX_HELD_BYTES_IN_SHORTAGE, 0);
+  }
+
   /** Tells whether this node has entered the group, and has not executed its removal. */
   public boolean isInGroup() {
     return current != null && finalState == null;
-  }
-
-  public long getPublishedSlot() {
-    return publishedSlot;
-  }
-
-  /** Called at the end of each turn. */
-  public void markPublished() {
-    publishedSlot = executedSlot;
   }
 
   public SavedState saveState() {
@@ -223,13 +214,15 @@ public final class DeliveryModule implements ProtocolModule, Group {
     }
     if (finalState != null) {
       // The predecessor has published the contents of the final slot.
-      skipToRemoval(finalState);
+      skipToRemoval(finalState, execution);
     }
   }
 
   /** Executes no further slot, because {@code state} has removed this node. */
-  public void skipToRemoval(GroupState state) {
+  public void skipToRemoval(GroupState state, SavedExecution execution) {
     finalState = state;
+    executedSlot = execution.position().index();
+    filter.setOrderedIndex(execution.filter().orderedIndex());
     events.onRemoved(state, ExecutedSlot.createEmpty(executedSlot, filter.getOrderedIndex()));
   }
 
@@ -336,7 +329,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private List<ExecutedSlot.DeliveredRun> orderRuns(RunSequence sequence) {
     Cut cut = sequence.cut();
     if (cut.lastBlocks().isEmpty()) {
-      if (sequence.isMemoryLimited() && filter.countHeldBytes() > MAX_HELD_BYTES_IN_SHORTAGE) {
+      if (sequence.isMemoryLimited() && countExcessHeldBytes() > 0) {
         filter.dropHeldRuns();
       }
       return List.of();
@@ -450,13 +443,5 @@ public final class DeliveryModule implements ProtocolModule, Group {
       ResolvedBlock block = resolvedBlocks.remove();
       lanes.markStable(block.id(), block.slotIndex());
     }
-  }
-
-  /** Returns the retained blocks to which no future record of the node's stream refers. */
-  public Set<BlockId> collectPublishedBlockIds() {
-    return resolvedBlocks.stream()
-        .takeWhile(block -> block.slotIndex() <= publishedSlot)
-        .map(ResolvedBlock::id)
-        .collect(Collectors.toSet());
   }
 }

@@ -227,8 +227,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   }
 
   @Override
-  public void limitOrdering(long nodeId, long executedSlot, long byteCount) {
-    orderingLimit.setLimit(getReplica().getLog(), nodeId, executedSlot, byteCount);
+  public void limitOrdering(long limitId, long slotIndex, long byteCount) {
+    orderingLimit.setLimit(getReplica().getLog(), limitId, slotIndex, byteCount);
     gate.update(getReplica());
   }
 

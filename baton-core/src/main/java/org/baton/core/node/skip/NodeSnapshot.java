@@ -33,8 +33,7 @@ public record NodeSnapshot(SavedState state, Results results) {
         new ArchivePosition(getSlotIndex(), filter.orderedIndex()),
         results.durability().getLastArchivedSlot(),
         state.epochStart(),
-        state.state(),
-        sequences,
+        state.finalState().orElse(state.state()), sequences,
         state.restartNotice());
   }
 }

@@ -12,7 +12,11 @@ import org.baton.core.node.log.ReplicatedLog;
 public record ReplicatedModules(
     BlockStoreModule store, ReplicatedLog log, DeliveryModule delivery, DurabilityModule durability) {
 
-  public NodeSnapshot.Results saveResults() {
+  public NodeSnapshot takeSnapshot() {
+ return new NodeSnapshot(delivery.saveState(), saveResults());
+}
+
+ public NodeSnapshot.Results saveResults() {
     return new NodeSnapshot.Results(delivery.saveExecution(), durability.save());
   }
 

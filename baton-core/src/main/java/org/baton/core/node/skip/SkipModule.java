@@ -73,7 +73,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     this.members = context.require(NodeMembers.SERVICE);
  this.modules = modules;
     this.transfer = new SnapshotTransfer(context, modules.store().getTail(), new OwnSnapshot());
-    this.maxUnstableBytes = Math.min(logBytes / 4, MAX_UNSTABLE_BYTES);
+    this.maxUnstableBytes = logBytes == 0 ? MAX_UNSTABLE_BYTES : Math.min(logBytes / 4, MAX_UNSTABLE_BYTES);
     this.skipCount = local.counters().register("node_skips");
     context.subscribe(Group.SERVICE, this);
  context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
@@ -152,7 +152,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
       return;
     }
     snapshotNanos = clock.getNanos();
-    var snapshot = new NodeSnapshot(modules.delivery().saveState(), modules.saveResults());
+    NodeSnapshot snapshot = modules.takeSnapshot();
     if (snapshots.isEmpty()) {
       setStableSnapshot(snapshot);
     } else {
@@ -183,26 +183,32 @@ public final class SkipModule implements ProtocolModule, Group.Events {
       return false;
     }
     NodeSnapshot snapshot = content.snapshot();
-    GroupState state = snapshot.state().state();
-    boolean isRemoved = state.membership().findNode(self.id()).isEmpty();
-    if (!(isRemoved ? tryEndAsLeaver(state) : tryInstall(content))) {
+    boolean isRemoved = snapshot.state().state().membership().findNode(self.id()).isEmpty();
+    if (!(isRemoved ? tryEndAsLeaver(snapshot) : tryInstall(content))) {
       return false;
     }
     long slotIndex = snapshot.getSlotIndex();
     LOG.info("{}: its node lags, and skips from slot {} to {}", delegate, executedSlot, slotIndex);
     skipCount.increment();
-    stream.publish(snapshot.describeGap());
+    stream.publish(describeGap());
     stream.publish(new StreamRecord.Durable(slotIndex, 0));
     return true;
   }
 
+  /** Returns the record with which a member continues after the executed slot. */
+  public StreamRecord.Skipped describeGap() {
+    return modules.takeSnapshot().describeGap();
+  }
+
   /** A leaver reads the history up to its removal. An evicted member delivers only what it has. */
-  private boolean tryEndAsLeaver(GroupState state) {
+  private boolean tryEndAsLeaver(NodeSnapshot snapshot) {
+ GroupState state = snapshot.state().state();
     if (state.membership().listRemovals(members.listMemberIds()).stream()
         .noneMatch(Removal::voluntary)) {
       return false;
     }
-    modules.delivery().skipToRemoval(state);
+    modules.durability().restore(snapshot.results().durability(), state);
+ modules.delivery().skipToRemoval(state, snapshot.results().execution());
     return true;
   }
 
