@@ -64,9 +64,6 @@ class SlowConsumerHostTest {
 
   /** Every link carries 2.7 MB/s, of which the load and one fetched copy leave 0.2. */
   @Test
-  @KnownIssue(
-      value = "O10: the blocks that are rerouted around leaves take most of the spare bandwidth",
-      failure = "timeout of .* for: catch-up of the laggards")
   void membersAtDifferentPositionsCatchUpOnNearlyFullLinks() {
     for (long seed = 1; seed <= 4; seed++) {
       assertPasses(
@@ -93,12 +90,14 @@ class SlowConsumerHostTest {
       cluster.runFor(Duration.ofSeconds(3));
     }
     cluster.runFor(Duration.ofSeconds(slowSeconds - 3L * laggards.size()));
-    cluster.getFaults().pause(laggards.getLast(), Duration.ofMillis(800));
+    SimulatedMember proxy = RestartScripts.listOthers(cluster, cluster.listDelegates()).stream().filter(laggards::contains).findFirst().orElseThrow();
+    List<SimulatedMember> others = laggards.stream().filter(it -> it != proxy).toList();
+    cluster.getFaults().pause(proxy, Duration.ofMillis(800));
 
     Scripts.awaitCondition(
         cluster,
         "catch-up of the laggards",
-        () -> countMissingMessages(cluster, laggards.subList(0, 2)) < 100,
+        () -> countMissingMessages(cluster, others) < 100,
         Duration.ofSeconds(30));
   }
 

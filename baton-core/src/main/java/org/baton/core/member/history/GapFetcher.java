@@ -122,8 +122,9 @@ final class GapFetcher {
           if (entries.isEmpty()) {
             fetchFromSources(gap);
           } else {
-            addBatch(gap, entries);
-          }
+ reader.discardBatches();
+ addBatch(gap, entries);
+ }
         });
   }
 

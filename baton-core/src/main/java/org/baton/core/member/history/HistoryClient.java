@@ -68,6 +68,11 @@ final class HistoryClient {
     startAttempt(new Call(request, handler, onFailure), 0, 0);
   }
 
+  /** No callback of the current request runs. */
+  void cancelRequest() {
+    current = null;
+  }
+
   void selectNextSource() {
     if (!sources.isEmpty()) {
       sources.add(sources.remove());

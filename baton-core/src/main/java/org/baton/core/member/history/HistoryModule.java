@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves this member's part of the history, and fetches what its application or archive lacks. */
 public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   /** Each upload is one connection, which competes with the live ones for the source's link. */
-  private static final int MAX_UPLOAD_COUNT = 2;
+  private static final int MAX_UPLOAD_COUNT = 3;
 
   /** The most of its own memory that a member takes for the slots that wait for its application. */
   private static final long MAX_BACKLOG_BYTES = 256 << 20;
@@ -44,11 +44,14 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final HistoryClient proxyClient;
   private final HistoryClient upstreamClient;
   private final EntryWorker worker;
+ private final HistoryReader reader;
+ private final HistoryReader proxyReader;
   private final GapFetcher fetcher;
 
   private final Optional<DiskParts> diskParts;
   private List<Peer> sources = List.of();
   private @Nullable Roster roster;
+  private long delegateId;
   private @Nullable NodeCache nodeCache;
 
   public HistoryModule(
@@ -89,8 +92,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
         new GapFetcher(
             context,
             local,
-            backlog,
-            new HistoryReader(local, catchUpClient, worker),
+            backlog, reader,
             worker,
             proxyClient,
             this::findProxy,
@@ -116,6 +118,8 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   /** Frees the history in memory, and the spooled files. Called when the member terminates. */
   public void close() {
     worker.close();
+ reader.discardBatches();
+ proxyReader.discardBatches();
     transfer.close();
     memoryHistory.close();
   }
@@ -123,6 +127,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   @Override
   public void onState(GroupState state, Roster newRoster) {
     roster = newRoster;
+ delegateId = state.membership().findNodeOf(local.self().id()).orElseThrow().delegate().id();
     proxyClient.removeSources(it -> newRoster.findMember(it.id()) == null);
     List<Peer> latest = HistorySources.listSources(state, newRoster, sources);
     if (!latest.equals(sources)) {
@@ -165,13 +170,15 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             it -> it.member().equals(local.self()) && it.state() == ArchiveMember.State.SYNCED);
   }
 
-  /** The last of a node's laggards fetches for all. The first is more often its delegate. */
+  /** One of a node's laggards fetches for all. It is not the delegate, whose turns the others wait for. */
   private Optional<GapFetcher.Proxy> findProxy() {
     List<Long> laggardIds = node.getStatus().laggardIds();
-    return roster == null || laggardIds.size() < 2
-        ? Optional.empty()
-        : Optional.ofNullable(roster.findMember(laggardIds.getLast()))
-            .map(member -> new GapFetcher.Proxy(member, getNodeCache()));
+    if (roster == null || laggardIds.size() < 2) {
+      return Optional.empty();
+    }
+    long proxyId = laggardIds.get(laggardIds.getFirst() == delegateId ? 1 : 0);
+    return Optional.ofNullable(roster.findMember(proxyId))
+        .map(member -> new GapFetcher.Proxy(member, getNodeCache()));
   }
 
   private NodeCache getNodeCache() {

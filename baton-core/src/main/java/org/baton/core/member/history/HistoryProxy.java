@@ -57,6 +57,9 @@ final class HistoryProxy {
   private boolean isFetching;
   private long lastRequestNanos;
 
+  /** The highest durable slot that a request has named. */
+  private long lastSlot;
+
   /** After the node's cache has refused a batch, each member fetches its own until this time. */
   private long suspendedUntilNanos = Long.MIN_VALUE;
 
@@ -79,6 +82,7 @@ final class HistoryProxy {
 
   CompletionStage<Snapshot> requestEntries(HistoryRequest.ProxiedEntries range) {
     lastRequestNanos = clock.getNanos();
+ lastSlot = Math.max(lastSlot, range.lastSlot());
     var request = new Request(range, lastRequestNanos, new CompletableFuture<>());
     if (lastRequestNanos < suspendedUntilNanos) {
       request.reply().complete(NO_ENTRIES);
@@ -128,8 +132,8 @@ final class HistoryProxy {
     reader.fetchEntries(
         first.range().generation(),
         HistoryStart.after(first.range().position()),
-        first.range().lastSlot(),
-        entries -> shareEntries(first, entries, startNanos),
+        lastSlot,
+ entries -> shareEntries(first, entries, startNanos),
         _ -> finishFetch(first, List.of(), startNanos));
   }
 
@@ -174,8 +178,9 @@ final class HistoryProxy {
       requests.removeFirst().reply().complete(NO_ENTRIES);
     }
     fetchNextBatch();
-    if (lastRequestNanos < minNanos) {
-      cache.clear();
+    if (lastRequestNanos < minNanos && !isFetching) {
+ cache.clear();
+ reader.discardBatches();
     } else {
       timer.scheduleIfIdle(TICK_NANOS);
     }

@@ -1,5 +1,9 @@
 package org.baton.core.member.history;
 
+import static java.util.Objects.requireNonNull;
+import org.baton.core.state.ArchivePosition;
+import java.util.Optional;
+import java.util.ArrayDeque;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads durable slots from whichever archives or keepers have them, in batches that suit the path.
- * It downloads the next batch while a background thread decompresses the last one. The protocol
+ * It reads ahead, so that background threads decompress several batches at once. The protocol
  * thread uses it, for one read at a time.
  */
 public final class HistoryReader {
@@ -24,14 +28,33 @@ public final class HistoryReader {
 
   private static final int MIN_BATCH_BYTES = 128 << 10;
 
-  /** A reader's batches then take about a quarter of {@code retentionBytes} at most. */
+  /** A reader's and a backlog's batches then stay below {@code retentionBytes}. */
   private static final int RETENTION_DIVISOR = 32;
+
+  /** One thread decompresses too little for a member that catches up with the main job's traffic. */
+  private static final int MAX_READ_AHEAD_COUNT = 3;
+
+  /** A slower download is the bottleneck, and more than one batch ahead could waste the link. */
+  private static final long FAST_BATCH_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
   /** A batch is readable only once it is complete, and occupies its source until then. */
   private static final long TARGET_BATCH_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
   private record Callbacks(
       Consumer<List<HistoryEntry>> onFetched, Consumer<HistoryFailure> onFailure) {}
+
+  private static final class Batch {
+    final HistoryStart start;
+    final ArchivePosition end;
+
+    /** Null while they are being decompressed. */
+    @Nullable List<HistoryEntry> entries;
+
+    Batch(HistoryStart start, ArchivePosition end) {
+      this.start = start;
+      this.end = end;
+    }
+  }
 
   private final HistoryClient client;
   private final EntryWorker worker;
@@ -40,10 +63,17 @@ public final class HistoryReader {
   private int batchBytes = MIN_BATCH_BYTES;
   private boolean wasEnlarged;
 
-  /** The request that is in progress, or whose {@link #reply} nobody has asked for yet. */
-  private HistoryRequest.@Nullable Entries request;
+  private int readAheadCount = 1;
 
-  private @Nullable EntryBatch reply;
+  /** The consecutive batches that nobody has taken yet. */
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+
+  /** What follows {@link #batches}. Null ends the reading ahead. */
+  private @Nullable HistoryStart nextStart;
+
+  private Generation generation = new Generation(0, 0);
+  private long lastSlot;
+  private boolean isDownloading;
   private @Nullable Callbacks callbacks;
 
   HistoryReader(LocalMember local, HistoryClient client, EntryWorker worker) {
@@ -61,7 +91,7 @@ public final class HistoryReader {
 
   /**
    * Fetches the next entries from {@code start}, at most up to the durable {@code lastSlot}. One of
-   * the callbacks runs later. {@code onFetched} takes over at least one entry. They can end early,
+   * the callbacks runs, possibly during this call. {@code onFetched} takes over at least one entry. They can end early,
    * as where their source's part of the history does.
    */
   public void fetchEntries(
@@ -70,75 +100,95 @@ public final class HistoryReader {
       long lastSlot,
       Consumer<List<HistoryEntry>> onFetched,
       Consumer<HistoryFailure> onFailure) {
+    if (!generation.equals(this.generation)
+        || lastSlot < this.lastSlot
+        || !start.equals(batches.isEmpty() ? nextStart : batches.element().start)) {
+      discardBatches();
+      nextStart = start;
+    }
+    this.generation = generation;
+    this.lastSlot = lastSlot;
     callbacks = new Callbacks(onFetched, onFailure);
-    if (request == null
-        || !request.generation().equals(generation)
-        || !request.start().equals(start)
-        || request.lastSlot() > lastSlot) {
-      sendRequest(generation, start, lastSlot);
-    } else {
-      decodeReply(lastSlot);
+    continueReading();
+  }
+
+  /** Frees what was read ahead. Not for use while a caller waits, except at the termination. */
+  public void discardBatches() {
+    for (Batch batch : batches) {
+      Optional.ofNullable(batch.entries).ifPresent(it -> it.forEach(HistoryEntry::release));
+    }
+    batches.clear();
+    nextStart = null;
+    isDownloading = false;
+    client.cancelRequest();
+  }
+
+  private void continueReading() {
+    Callbacks waiting = callbacks;
+    List<HistoryEntry> entries = waiting == null || batches.isEmpty() ? null : batches.element().entries;
+    if (entries != null) {
+      callbacks = null;
+      ArchivePosition end = batches.remove().end;
+      if (entries.isEmpty() || end.isAfter(entries.getLast().position())) {
+        // The source's copy is damaged, or this member has run out of memory.
+        discardBatches();
+        client.selectNextSource();
+      }
+    }
+    if (!isDownloading
+        && nextStart != null
+        && batches.size() < readAheadCount
+        && (nextStart.afterSlot() < lastSlot || (callbacks != null && batches.isEmpty()))) {
+      downloadBatch(nextStart);
+    }
+    if (entries != null && entries.isEmpty()) {
+      requireNonNull(waiting).onFailure().accept(HistoryFailure.UNAVAILABLE);
+    } else if (entries != null) {
+      requireNonNull(waiting).onFetched().accept(entries);
     }
   }
 
-  private void sendRequest(Generation generation, HistoryStart start, long lastSlot) {
-    discardReply();
-    request = new HistoryRequest.Entries(generation, start, lastSlot, batchBytes);
+  private void downloadBatch(HistoryStart start) {
+    isDownloading = true;
     client.sendRequest(
-        request,
+        new HistoryRequest.Entries(generation, start, lastSlot, batchBytes),
         (input, durationNanos) -> {
-          reply = new EntryBatch(input, start);
+          var reply = new EntryBatch(input, start);
+          isDownloading = false;
+          nextStart = HistoryStart.after(reply.getEnd());
           adaptBatchSize(durationNanos, reply.getEnd().slotIndex() < lastSlot);
-          decodeReply(lastSlot);
+          decodeBatch(new Batch(start, reply.getEnd()), reply);
+          continueReading();
         },
         failure -> {
+          isDownloading = false;
+          nextStart = null;
           Callbacks waiting = callbacks;
-          callbacks = null;
-          request = null;
-          if (waiting != null) {
+          if (waiting != null && batches.isEmpty()) {
+            callbacks = null;
             waiting.onFailure().accept(failure);
           }
         });
   }
 
-  /** Does nothing until there is both a reply and a caller that waits for it. */
-  private void decodeReply(long lastSlot) {
-    EntryBatch batch = reply;
-    Callbacks waiting = callbacks;
-    if (request == null || batch == null || waiting == null) {
-      return;
-    }
-    Generation generation = request.generation();
-    request = null;
-    reply = null;
-    callbacks = null;
+  private void decodeBatch(Batch batch, EntryBatch reply) {
+    batches.add(batch);
     List<HistoryEntry> entries = new ArrayList<>();
     worker.run(
         entries,
         () -> {
-          try (batch) {
-            batch.readEntries(entries, allocator, (MAX_EXPANSION - 1L) * maxBatchBytes);
+          try (reply) {
+            reply.readEntries(entries, allocator, (MAX_EXPANSION - 1L) * maxBatchBytes);
           }
         },
         _ -> {
-          if (entries.isEmpty()) {
-            client.selectNextSource();
-            waiting.onFailure().accept(HistoryFailure.UNAVAILABLE);
+          if (batches.contains(batch)) {
+            batch.entries = entries;
+            continueReading();
           } else {
-            waiting.onFetched().accept(entries);
+            entries.forEach(HistoryEntry::release);
           }
         });
-    if (batch.getEnd().slotIndex() < lastSlot) {
-      sendRequest(generation, HistoryStart.after(batch.getEnd()), lastSlot);
-    }
-  }
-
-  private void discardReply() {
-    try (EntryBatch _ = reply) {
-      reply = null;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /** A doubled batch may take twice the target without showing that its source is slow. */
@@ -152,6 +202,7 @@ public final class HistoryReader {
     if (durationNanos > (wasEnlarged ? 2 : 1) * TARGET_BATCH_NANOS) {
       client.selectNextSource();
     }
-    wasEnlarged = batchBytes > previousBytes;
+    readAheadCount = durationNanos < FAST_BATCH_NANOS && batchBytes == maxBatchBytes ? MAX_READ_AHEAD_COUNT : 1;
+ wasEnlarged = batchBytes > previousBytes;
   }
 }

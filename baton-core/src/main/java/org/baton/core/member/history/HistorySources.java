@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import org.baton.core.state.Node;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -39,11 +40,13 @@ final class HistorySources {
           .forEach(candidates::add);
     }
     Peer self = roster.getSelf();
-    // The last criterion spreads the readers over the sources.
+    Set<Peer> delegates = state.membership().nodes().stream().map(Node::delegate).collect(Collectors.toSet());
+    // A delegate's uploads would delay its node. The last criterion spreads the readers.
     return candidates.stream()
         .sorted(
             Comparator.comparing((Peer it) -> !currentIds.contains(it.id()))
                 .thenComparing(it -> !it.host().equals(self.host()))
+.thenComparing(delegates::contains)
                 .thenComparingLong(it -> it.id() ^ self.id()))
         .toList();
   }

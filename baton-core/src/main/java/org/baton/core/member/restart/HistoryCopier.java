@@ -60,7 +60,7 @@ final class HistoryCopier {
             file ->
                 prepareExport(
                     file, it -> protocolExecutor.execute(() -> onStaleInventory.accept(it))));
-    transfer.setExportExecutor(local.platform().getDiskExecutor());
+    transfer.setExportExecutors(_ -> local.platform().getDiskExecutor());
   }
 
   private Snapshot prepareExport(StoredFile file, Consumer<String> onStaleInventory) {

@@ -65,7 +65,7 @@ public final class FileTransfer<F> {
   private final List<Export> exports = new ArrayList<>();
   private final Map<Content, Runnable> completions = new HashMap<>();
   private Function<F, Optional<CompletionStage<Snapshot>>> proxy = _ -> Optional.empty();
-  private Executor exportExecutor;
+  private Function<F, Executor> exportExecutors;
   private long lastExportId;
   private boolean closed;
 
@@ -85,7 +85,7 @@ public final class FileTransfer<F> {
     this.codec = Codec.of(fileType);
     this.maxUploadCount = maxUploadCount;
     this.capturer = capturer;
-    this.exportExecutor = local.platform().getBackgroundExecutor();
+    this.exportExecutors = _ -> local.platform().getBackgroundExecutor();
     this.transfer = new ChunkTransfer(context, local, protocolExecutor, new TransferEvents());
     this.clock = context.require(Clock.SERVICE);
     this.expiryTimer = new Timer(context, this::expireIdleExports);
@@ -99,9 +99,9 @@ public final class FileTransfer<F> {
     proxy = newProxy;
   }
 
-  /** Replaces the background executor for reading this member's files. */
-  public void setExportExecutor(Executor executor) {
-    exportExecutor = executor;
+  /** Replaces the background executor for reading each of this member's files. */
+ public void setExportExecutors(Function<F, Executor> selector) {
+ exportExecutors = selector;
   }
 
   /** Calls one of the callbacks, unless this object is closed. The caller closes the stream. */
@@ -170,7 +170,7 @@ public final class FileTransfer<F> {
           if (snapshot instanceof MonitoredExport monitored) {
             export.hasProgress = monitored.hasProgress();
           }
-          content.produce(exportExecutor, snapshot::writeTo);
+          content.produce(exportExecutors.apply(file), snapshot::writeTo);
         };
     proxied.ifPresentOrElse(
         result -> result.thenAccept(producer), () -> producer.accept(capturer.apply(file)));
