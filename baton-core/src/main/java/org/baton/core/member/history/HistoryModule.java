@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import java.util.ArrayList;
 import java.io.DataOutputStream;
 import java.util.List;
 import java.util.Optional;
@@ -39,13 +40,13 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final CatchUpPort backlog;
   private final MemoryHistory memoryHistory;
   private final FileTransfer<HistoryRequest> transfer;
-  private final HistoryClient catchUpClient;
+  
   private final HistoryClient backfillClient;
   private final HistoryClient proxyClient;
-  private final HistoryClient upstreamClient;
+  
   private final EntryWorker worker;
- private final HistoryReader reader;
- private final HistoryReader proxyReader;
+ private final Clock clock;
+ private final List<HistoryReader> readers = new ArrayList<>();
   private final GapFetcher fetcher;
 
   private final Optional<DiskParts> diskParts;
@@ -65,7 +66,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     this.local = local;
     this.backlog = backlog;
     this.memoryHistory = memoryHistory;
-    Clock clock = context.require(Clock.SERVICE);
+    clock = context.require(Clock.SERVICE);
     node = context.require(OwnNode.SERVICE);
     transfer =
         new FileTransfer<>(
@@ -75,14 +76,16 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             HistoryRequest.class,
             MAX_UPLOAD_COUNT,
             this::prepareExport);
-    catchUpClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
+    
     backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
     proxyClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
-    upstreamClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
+    
     worker = new EntryWorker(local.platform(), protocolExecutor);
-    var proxy =
-        new HistoryProxy(
-            context, new HistoryReader(local, upstreamClient, worker), worker, this::getNodeCache);
+    var budget = new ExportBudget(context, local.platform(), protocolExecutor);
+    transfer.setExportExecutors(
+        request ->
+            request instanceof HistoryRequest.Entries ? budget : local.platform().getBackgroundExecutor());
+    var proxy = new HistoryProxy(context, createReader(), worker, this::getNodeCache);
     transfer.setProxy(
         request ->
             request instanceof HistoryRequest.ProxiedEntries range && roster != null
@@ -92,7 +95,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
         new GapFetcher(
             context,
             local,
-            backlog, reader,
+            backlog, createReader(),
             worker,
             proxyClient,
             this::findProxy,
@@ -101,6 +104,14 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     backlog.limitMemory(
         this::getMaxBacklogBytes, () -> protocolExecutor.execute(fetcher::fetchNextBatch));
     context.subscribe(OwnNode.SERVICE, this);
+  }
+
+  /** Returns a reader that follows the group's archives or keepers, until this member terminates. */
+  public HistoryReader createReader() {
+    var reader = new HistoryReader(local, new HistoryClient(clock, transfer, Priority.FOREGROUND), worker);
+    reader.setSources(sources);
+    readers.add(reader);
+    return reader;
   }
 
   private DiskParts createDiskParts(
@@ -118,8 +129,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   /** Frees the history in memory, and the spooled files. Called when the member terminates. */
   public void close() {
     worker.close();
- reader.discardBatches();
- proxyReader.discardBatches();
+ readers.forEach(HistoryReader::discardBatches);
     transfer.close();
     memoryHistory.close();
   }
@@ -132,8 +142,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     List<Peer> latest = HistorySources.listSources(state, newRoster, sources);
     if (!latest.equals(sources)) {
       sources = latest;
-      catchUpClient.setSources(sources);
-      upstreamClient.setSources(sources);
+      readers.forEach(it -> it.setSources(sources));
       backfillClient.setSources(sources.stream().filter(it -> !it.equals(local.self())).toList());
     }
     Durability durability = state.durability().orElse(null);

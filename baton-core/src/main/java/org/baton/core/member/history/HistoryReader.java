@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import org.baton.api.Peer;
 import static java.util.Objects.requireNonNull;
 import org.baton.core.state.ArchivePosition;
 import java.util.Optional;
@@ -85,7 +86,11 @@ public final class HistoryReader {
             local.config().retentionBytes() / RETENTION_DIVISOR, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
   }
 
-  void resetBatchSize() {
+  void setSources(List<Peer> sources) {
+ client.setSources(sources);
+ }
+
+ void resetBatchSize() {
     batchBytes = MIN_BATCH_BYTES;
   }
 
