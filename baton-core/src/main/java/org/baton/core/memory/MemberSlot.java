@@ -60,7 +60,10 @@ public final class MemberSlot {
         Math.min(
             reader.isUsed() && readPosition >= minPosition ? readPosition : Long.MAX_VALUE,
             backlogPosition >= minPosition ? backlogPosition : Long.MAX_VALUE);
-    return isAlive() ? position : Long.MAX_VALUE;
+    // The application of a terminated member may still be consuming its backlog.
+    return position < Long.MAX_VALUE && (isAlive() || region.isSlotInUse(slotIndex))
+        ? position
+        : Long.MAX_VALUE;
   }
 
   /** Returns the last argument of {@link NodeMemory#setResumePosition}. */
