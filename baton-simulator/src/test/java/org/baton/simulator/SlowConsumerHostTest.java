@@ -17,7 +17,6 @@ import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.cost.CostModel;
 import org.baton.simulator.cost.Hardware;
 import org.baton.simulator.cost.Host;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,7 +89,11 @@ class SlowConsumerHostTest {
       cluster.runFor(Duration.ofSeconds(3));
     }
     cluster.runFor(Duration.ofSeconds(slowSeconds - 3L * laggards.size()));
-    SimulatedMember proxy = RestartScripts.listOthers(cluster, cluster.listDelegates()).stream().filter(laggards::contains).findFirst().orElseThrow();
+    SimulatedMember proxy =
+        RestartScripts.listOthers(cluster, cluster.listDelegates()).stream()
+            .filter(laggards::contains)
+            .findFirst()
+            .orElseThrow();
     List<SimulatedMember> others = laggards.stream().filter(it -> it != proxy).toList();
     cluster.getFaults().pause(proxy, Duration.ofMillis(800));
 

@@ -1,9 +1,9 @@
 package org.baton.core.member.history;
 
-import org.baton.core.timing.TimingConfig;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import org.baton.core.platform.Platform;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Timer;
 
@@ -51,7 +51,8 @@ final class ExportBudget implements Executor {
     long startNanos = platform.nanoTime();
     read.run();
     // A read that spanned a pause of this process does not double that pause.
-    long idleNanos = Math.min(platform.nanoTime() - startNanos, TimingConfig.DEFAULT.getStallTimeoutNanos());
+    long idleNanos =
+        Math.min(platform.nanoTime() - startNanos, TimingConfig.DEFAULT.getStallTimeoutNanos());
     protocolExecutor.execute(() -> timer.schedule(idleNanos));
   }
 }

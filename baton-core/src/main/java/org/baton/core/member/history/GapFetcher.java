@@ -122,9 +122,9 @@ final class GapFetcher {
           if (entries.isEmpty()) {
             fetchFromSources(gap);
           } else {
- reader.discardBatches();
- addBatch(gap, entries);
- }
+            reader.discardBatches();
+            addBatch(gap, entries);
+          }
         });
   }
 

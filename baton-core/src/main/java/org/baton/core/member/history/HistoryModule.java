@@ -1,7 +1,7 @@
 package org.baton.core.member.history;
 
-import java.util.ArrayList;
 import java.io.DataOutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -40,13 +40,13 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final CatchUpPort backlog;
   private final MemoryHistory memoryHistory;
   private final FileTransfer<HistoryRequest> transfer;
-  
+
   private final HistoryClient backfillClient;
   private final HistoryClient proxyClient;
-  
+
   private final EntryWorker worker;
- private final Clock clock;
- private final List<HistoryReader> readers = new ArrayList<>();
+  private final Clock clock;
+  private final List<HistoryReader> readers = new ArrayList<>();
   private final GapFetcher fetcher;
 
   private final Optional<DiskParts> diskParts;
@@ -76,15 +76,17 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             HistoryRequest.class,
             MAX_UPLOAD_COUNT,
             this::prepareExport);
-    
+
     backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
     proxyClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
-    
+
     worker = new EntryWorker(local.platform(), protocolExecutor);
     var budget = new ExportBudget(context, local.platform(), protocolExecutor);
     transfer.setExportExecutors(
         request ->
-            request instanceof HistoryRequest.Entries ? budget : local.platform().getBackgroundExecutor());
+            request instanceof HistoryRequest.Entries
+                ? budget
+                : local.platform().getBackgroundExecutor());
     var proxy = new HistoryProxy(context, createReader(), worker, this::getNodeCache);
     transfer.setProxy(
         request ->
@@ -95,7 +97,8 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
         new GapFetcher(
             context,
             local,
-            backlog, createReader(),
+            backlog,
+            createReader(),
             worker,
             proxyClient,
             this::findProxy,
@@ -106,9 +109,12 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     context.subscribe(OwnNode.SERVICE, this);
   }
 
-  /** Returns a reader that follows the group's archives or keepers, until this member terminates. */
+  /**
+   * Returns a reader that follows the group's archives or keepers, until this member terminates.
+   */
   public HistoryReader createReader() {
-    var reader = new HistoryReader(local, new HistoryClient(clock, transfer, Priority.FOREGROUND), worker);
+    var reader =
+        new HistoryReader(local, new HistoryClient(clock, transfer, Priority.FOREGROUND), worker);
     reader.setSources(sources);
     readers.add(reader);
     return reader;
@@ -129,7 +135,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   /** Frees the history in memory, and the spooled files. Called when the member terminates. */
   public void close() {
     worker.close();
- readers.forEach(HistoryReader::discardBatches);
+    readers.forEach(HistoryReader::discardBatches);
     transfer.close();
     memoryHistory.close();
   }
@@ -137,7 +143,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   @Override
   public void onState(GroupState state, Roster newRoster) {
     roster = newRoster;
- delegateId = state.membership().findNodeOf(local.self().id()).orElseThrow().delegate().id();
+    delegateId = state.membership().findNodeOf(local.self().id()).orElseThrow().delegate().id();
     proxyClient.removeSources(it -> newRoster.findMember(it.id()) == null);
     List<Peer> latest = HistorySources.listSources(state, newRoster, sources);
     if (!latest.equals(sources)) {
@@ -179,7 +185,10 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             it -> it.member().equals(local.self()) && it.state() == ArchiveMember.State.SYNCED);
   }
 
-  /** One of a node's laggards fetches for all. It is not the delegate, whose turns the others wait for. */
+  /**
+   * One of a node's laggards fetches for all. It is not the delegate, whose turns the others wait
+   * for.
+   */
   private Optional<GapFetcher.Proxy> findProxy() {
     List<Long> laggardIds = node.getStatus().laggardIds();
     if (roster == null || laggardIds.size() < 2) {

@@ -82,7 +82,7 @@ final class HistoryProxy {
 
   CompletionStage<Snapshot> requestEntries(HistoryRequest.ProxiedEntries range) {
     lastRequestNanos = clock.getNanos();
- lastSlot = Math.max(lastSlot, range.lastSlot());
+    lastSlot = Math.max(lastSlot, range.lastSlot());
     var request = new Request(range, lastRequestNanos, new CompletableFuture<>());
     if (lastRequestNanos < suspendedUntilNanos) {
       request.reply().complete(NO_ENTRIES);
@@ -133,7 +133,7 @@ final class HistoryProxy {
         first.range().generation(),
         HistoryStart.after(first.range().position()),
         lastSlot,
- entries -> shareEntries(first, entries, startNanos),
+        entries -> shareEntries(first, entries, startNanos),
         _ -> finishFetch(first, List.of(), startNanos));
   }
 
@@ -179,8 +179,8 @@ final class HistoryProxy {
     }
     fetchNextBatch();
     if (lastRequestNanos < minNanos && !isFetching) {
- cache.clear();
- reader.discardBatches();
+      cache.clear();
+      reader.discardBatches();
     } else {
       timer.scheduleIfIdle(TICK_NANOS);
     }

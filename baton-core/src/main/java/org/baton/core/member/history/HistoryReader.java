@@ -1,16 +1,15 @@
 package org.baton.core.member.history;
 
-import org.baton.api.Peer;
 import static java.util.Objects.requireNonNull;
-import org.baton.core.state.ArchivePosition;
-import java.util.Optional;
-import java.util.ArrayDeque;
+
 import io.netty.buffer.ByteBufAllocator;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.baton.api.Peer;
+import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Generation;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
@@ -32,7 +31,9 @@ public final class HistoryReader {
   /** A reader's and a backlog's batches then stay below {@code retentionBytes}. */
   private static final int RETENTION_DIVISOR = 32;
 
-  /** One thread decompresses too little for a member that catches up with the main job's traffic. */
+  /**
+   * One thread decompresses too little for a member that catches up with the main job's traffic.
+   */
   private static final int MAX_READ_AHEAD_COUNT = 3;
 
   /** A slower download is the bottleneck, and more than one batch ahead could waste the link. */
@@ -87,17 +88,17 @@ public final class HistoryReader {
   }
 
   void setSources(List<Peer> sources) {
- client.setSources(sources);
- }
+    client.setSources(sources);
+  }
 
- void resetBatchSize() {
+  void resetBatchSize() {
     batchBytes = MIN_BATCH_BYTES;
   }
 
   /**
    * Fetches the next entries from {@code start}, at most up to the durable {@code lastSlot}. One of
-   * the callbacks runs, possibly during this call. {@code onFetched} takes over at least one entry. They can end early,
-   * as where their source's part of the history does.
+   * the callbacks runs, possibly during this call. {@code onFetched} takes over at least one entry.
+   * They can end early, as where their source's part of the history does.
    */
   public void fetchEntries(
       Generation generation,
@@ -130,7 +131,8 @@ public final class HistoryReader {
 
   private void continueReading() {
     Callbacks waiting = callbacks;
-    List<HistoryEntry> entries = waiting == null || batches.isEmpty() ? null : batches.element().entries;
+    List<HistoryEntry> entries =
+        waiting == null || batches.isEmpty() ? null : batches.element().entries;
     if (entries != null) {
       callbacks = null;
       ArchivePosition end = batches.remove().end;
@@ -207,7 +209,8 @@ public final class HistoryReader {
     if (durationNanos > (wasEnlarged ? 2 : 1) * TARGET_BATCH_NANOS) {
       client.selectNextSource();
     }
-    readAheadCount = durationNanos < FAST_BATCH_NANOS && batchBytes == maxBatchBytes ? MAX_READ_AHEAD_COUNT : 1;
- wasEnlarged = batchBytes > previousBytes;
+    readAheadCount =
+        durationNanos < FAST_BATCH_NANOS && batchBytes == maxBatchBytes ? MAX_READ_AHEAD_COUNT : 1;
+    wasEnlarged = batchBytes > previousBytes;
   }
 }

@@ -1,6 +1,5 @@
 package org.baton.core.member.history;
 
-import org.baton.core.state.Node;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -11,6 +10,7 @@ import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Node;
 import org.baton.spi.Roster;
 
 /** Lists the members that may hold history, in the order in which this member asks them. */
@@ -40,13 +40,14 @@ final class HistorySources {
           .forEach(candidates::add);
     }
     Peer self = roster.getSelf();
-    Set<Peer> delegates = state.membership().nodes().stream().map(Node::delegate).collect(Collectors.toSet());
+    Set<Peer> delegates =
+        state.membership().nodes().stream().map(Node::delegate).collect(Collectors.toSet());
     // A delegate's uploads would delay its node. The last criterion spreads the readers.
     return candidates.stream()
         .sorted(
             Comparator.comparing((Peer it) -> !currentIds.contains(it.id()))
                 .thenComparing(it -> !it.host().equals(self.host()))
-.thenComparing(delegates::contains)
+                .thenComparing(delegates::contains)
                 .thenComparingLong(it -> it.id() ^ self.id()))
         .toList();
   }

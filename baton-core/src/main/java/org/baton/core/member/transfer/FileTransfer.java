@@ -100,8 +100,8 @@ public final class FileTransfer<F> {
   }
 
   /** Replaces the background executor for reading each of this member's files. */
- public void setExportExecutors(Function<F, Executor> selector) {
- exportExecutors = selector;
+  public void setExportExecutors(Function<F, Executor> selector) {
+    exportExecutors = selector;
   }
 
   /** Calls one of the callbacks, unless this object is closed. The caller closes the stream. */
