@@ -125,22 +125,19 @@ public final class NodeStack {
             context -> new ReplacementModule(context, local, services, frames));
     stack.install(FixedModule.RELAY, context -> new RelayModule(context, local));
     stack.install(FixedModule.ENDORSER, context -> new EndorserModule(context, local));
-    DurabilityModule durability =
+    snapshots =
         stack.install(
             FixedModule.DURABILITY,
             context -> {
-              var module = new DurabilityModule(context);
+              var durability = new DurabilityModule(context);
               context.subscribe(Group.SERVICE, new UndurableLimit(context));
-              return module;
+              var modules = new ReplicatedModules(store, replicatedLog, delivery, durability);
+              return new SkipModule(context, local, modules, log.getMemory().getLogCapacityBytes());
             });
     stack.install(
         FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));
-    var modules = new ReplicatedModules(store, replicatedLog, delivery, durability);
-    long logBytes = log.getMemory().getLogCapacityBytes();
-    snapshots =
-        stack.install(FixedModule.SKIP, context -> new SkipModule(context, local, modules, logBytes));
-    recovery = new TakeoverLog(log, modules, snapshots, liveness);
-    store.setBlockLog(log);
+    recovery = new TakeoverLog(log, snapshots, liveness);
+store.setBlockLog(log);
     services.abandonWhen(this::isDeposed);
     services.start();
   }

@@ -106,7 +106,11 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     }
   }
 
-  /** Returns the snapshot after which this node retains all slots and blocks. */
+  public ReplicatedModules getModules() {
+ return modules;
+}
+
+ /** Returns the snapshot after which this node retains all slots and blocks. */
   public NodeSnapshot getStableSnapshot() {
     return snapshots.getFirst();
   }

@@ -75,12 +75,12 @@ public final class TakeoverLog {
 
   private @Nullable SavedResults results;
 
-  public TakeoverLog(NodeLog nodeLog, ReplicatedModules modules, SkipModule snapshots, LivenessModule liveness) {
+  public TakeoverLog(NodeLog nodeLog, SkipModule snapshots, LivenessModule liveness) {
  this.snapshots = snapshots;
  this.liveness = liveness;
  this.nodeLog = nodeLog;
     this.writer = nodeLog.getWriter();
-    this.modules = modules;
+    this.modules = snapshots.getModules();
     savedReplica = new SavedValue<>(writer, RecordTypes.REPLICA, REPLICA_CODEC);
     savedState = new SavedValue<>(writer, RecordTypes.STATE, STATE_CODEC);
     savedResults = new SavedValue<>(writer, RecordTypes.RESULTS, RESULTS_CODEC);
