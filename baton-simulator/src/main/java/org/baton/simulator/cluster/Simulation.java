@@ -36,7 +36,8 @@ public final class Simulation {
           "snapshot_donors_replaced",
           "archive_snapshots",
           "archive_failures",
-          "history_messages_fetched",
+          "stream_gaps",
+ "history_messages_fetched",
           "history_segments_copied");
 
   private final long seed;

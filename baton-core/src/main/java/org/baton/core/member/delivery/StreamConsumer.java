@@ -1,5 +1,6 @@
 package org.baton.core.member.delivery;
 
+import org.baton.core.system.Counters;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -35,6 +36,7 @@ public final class StreamConsumer {
   private final Peer self;
   private final LongSupplier clock;
   private final DurableOutput output;
+ private final Counters.Counter gapCount;
   private final Consumer<Consumer<OwnNode.Events>> notifier;
   private final Consumer<Termination> terminator;
   private final Consumer<Termination> leaveHandler;
@@ -69,6 +71,7 @@ public final class StreamConsumer {
     this.self = local.self();
     this.clock = local.platform()::nanoTime;
     this.output = output;
+ this.gapCount = local.counters().register("stream_gaps");
     this.notifier = notifier;
     this.terminator = terminator;
   }
@@ -232,7 +235,8 @@ public final class StreamConsumer {
         self,
         gap.position(),
         gate.getPosition());
-    gate.addGap(gap);
+    gapCount.increment();
+ gate.addGap(gap);
     notifier.accept(OwnNode.Events::onSkipped);
     if (gap.state().membership().contains(self)
         && gap.state().getEpoch() != requireNonNull(state).getEpoch()) {
