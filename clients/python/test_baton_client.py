@@ -62,7 +62,7 @@ class ClientTest(unittest.TestCase):
         faulthandler.dump_traceback_later(TIMEOUT_SECONDS)
         self.addCleanup(faulthandler.cancel_dump_traceback_later)
         self.group = self.enterContext(LocalGroup())
-        self.group.start_daemon("a", "--found")
+        self.group.start_daemon("a", "--found", "--archive-members=1")
         self.replicas = []
         self.sent_payloads = []
         self.random = random.Random(1)

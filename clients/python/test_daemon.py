@@ -23,7 +23,7 @@ class DaemonTest(unittest.TestCase):
     def setUp(self):
         self.executor = self.enterContext(ThreadPoolExecutor())
         self.group = self.enterContext(LocalGroup())
-        self.group.start_daemon("a", "--found", "--leave-timeout=3s")
+        self.group.start_daemon("a", "--found", "--archive-members=1", "--leave-timeout=3s")
         self.member = self.join_member()
 
     def join_member(self):

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param bindAddress where the member listens, as {@code host:port}; port 0 selects a free port
  * @param advertisedAddress where other members connect; port 0 stands for the bound port
  * @param seeds addresses of members to join through
- * @param modules the initial modules of a new group; a joining member adopts the group's
+ * @param modules the initial modules of a new group; a joiner adopts the group's, and is refused
+ *     if it sets others before the group's first swap
  * @param credentials empty if TLS and operator authorization are disabled
  * @param sendBufferBytes the limit on bytes sent but not yet accepted
  * @param retentionBytes the limit on bytes retained for a lagging member. At half of it, the member
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *     quarters
  * @param dataDirectory where this member keeps its views and its archive; empty if memory-only
  * @param archiveMembers how many members of a new group archive, or {@link
- *     #AUTOMATIC_ARCHIVE_MEMBERS}; a joiner adopts the group's number
+ *     #AUTOMATIC_ARCHIVE_MEMBERS}; a joiner that sets another number than the group's is refused. A forced restart applies it
  * @param snapshotIntervalBytes the archived bytes after which an archive member takes a snapshot
  * @param historyBytes the limit on the archived messages that no restart needs, or {@link
  *     #AUTOMATIC_HISTORY_BYTES}
@@ -69,6 +70,13 @@ public record MemberConfig(
   /** A quarter of the disk space that is free or has this history, and half for the last 60 s. */
   public static final long AUTOMATIC_HISTORY_BYTES = -1;
 
+  /** The modules of a new group whose founder sets none. */
+  public static final List<ModuleSpec> DEFAULT_MODULES =
+      List.of(
+          ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "heartbeat"),
+          ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "host-shared"),
+          ModuleSpec.of(ModuleKind.TOTAL_ORDER, "sequencer"));
+
   private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(100);
 
   public MemberConfig {
@@ -100,6 +108,9 @@ public record MemberConfig(
             + MAX_BATCH_INTERVAL.toMillis()
             + " ms");
     require(archiveMembers >= 0, "archiveMembers " + archiveMembers + " is negative");
+    require(
+        dataDirectory.isPresent() || archiveMembers == AUTOMATIC_ARCHIVE_MEMBERS,
+        "archiveMembers " + archiveMembers + " is set, but a memory-only group has no archive");
     require(
         snapshotIntervalBytes > 0,
         "snapshotIntervalBytes " + snapshotIntervalBytes + " is not positive");
@@ -154,7 +165,7 @@ public record MemberConfig(
   private static void requireAddress(String setting, String address) {
     String port = address.substring(address.lastIndexOf(':') + 1);
     require(
-        address.matches("\\S+:\\d{1,5}") && Integer.parseInt(port) <= 65_535,
+        address.matches("[^\\s/]+:\\d{1,5}") && Integer.parseInt(port) <= 65_535,
         setting + " '" + address + "' is not host:port");
   }
 
@@ -198,9 +209,7 @@ public record MemberConfig(
       this.group = group;
       this.bindAddress = bindAddress;
       advertisedAddress = bindAddress;
-      module(ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "heartbeat"));
-      module(ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "host-shared"));
-      module(ModuleSpec.of(ModuleKind.TOTAL_ORDER, "sequencer"));
+      DEFAULT_MODULES.forEach(this::module);
     }
 
     /** Default: the advertised address. */

@@ -51,6 +51,13 @@ class ConfigFileTest {
         .doesNotExist();
   }
 
+  @ParameterizedTest
+  @CsvSource({"history-age, 7d, 168h", "history-age, PT168H, 168h", "send-buffer, 32Mi, 32MiB"})
+  void acceptsOtherSpellingsOfAValue(String key, String value, String plainValue) throws IOException {
+    assertThat(readSettings(VALID_CONFIG + key + " = '" + value + "'"))
+        .isEqualTo(readSettings(VALID_CONFIG + key + " = '" + plainValue + "'"));
+  }
+
   @Test
   void commandLineOverridesTheFile() throws IOException {
     JsonNode settings =
@@ -94,6 +101,8 @@ class ConfigFileTest {
           snapshot-interval = "0B" | snapshot-interval (line 5) 0 is not positive
           batch-interval = "20s" | batch-interval (line 5) 20000 ms is outside 0 to 100 ms
           seeds = ["localhost"] | seed (line 5) 'localhost' is not host:port
+          seeds = ["tcp://localhost:1"] | seed (line 5) 'tcp://localhost:1' is not host:port
+          history-age = "P1Y" | line 5: history-age: 'P1Y' is not an ISO 8601 duration
           advertise = "0.0.0.0:7800" | advertise (line 5) '0.0.0.0:7800' is a wildcard
           memory-only = true | one of data-directory (line 3) and memory-only (line 5)
           """)

@@ -26,8 +26,8 @@ class ProcessEnvironmentTest {
       delimiter = '|',
       textBlock =
           """
-          LC_ALL=C exec "$@" --name "$(printf 'caf\\303\\251')"      | argument 8
-          LC_ALL=C.UTF-8 exec "$@" --name "$(printf 'caf\\351')"     | argument 8
+          LC_ALL=C exec "$@" --name "$(printf 'caf\\303\\251')"      | argument 9
+          LC_ALL=C.UTF-8 exec "$@" --name "$(printf 'caf\\351')"     | argument 9
           LC_ALL=C BATON_GROUP="$(printf 'caf\\303\\251')" exec "$@" | BATON_GROUP
           """)
   void refusesTextThatTheLocaleCannotDecode(String script, String expectedSource) throws Exception {

@@ -60,6 +60,7 @@ class MonitorTest extends MonitorTestBase {
   @Test
   void exposesValidMetricsAndAllThatTheAlertRulesUse() throws Exception {
     Member member = addMember(MARKUP_NAME, _ -> {});
+    addMember("second", _ -> {});
     monitor.attach(member);
     member.multicast(new byte[1]).get();
     member.multicast(new byte[Member.MAX_MESSAGE_BYTES + 1]).get();

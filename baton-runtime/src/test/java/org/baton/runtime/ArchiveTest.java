@@ -1,5 +1,7 @@
 package org.baton.runtime;
 
+import org.baton.api.Refusal;
+import java.nio.ByteBuffer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -132,10 +134,11 @@ class ArchiveTest extends GroupTestBase {
     assertThat(restart.forced()).isTrue();
     assertThat(restart.recoveredIndex()).isEqualTo(100);
     assertThat(restart.missingArchives()).containsExactlyInAnyOrderElementsOf(missing);
-    sendAndAwaitAcceptance(member, 1);
+    assertThat(member.offer(ByteBuffer.allocate(8))).isEqualTo(Refusal.NO_MAJORITY.code());
     List<RecordingApplication> all =
         List.of(alone, group.restartMember(members.get(1)), group.restartMember(members.get(2)));
     waitForView(all);
+    sendAndAwaitAcceptance(member, 1);
     assertSameDeliveries(all, 101);
   }
 
@@ -167,7 +170,7 @@ class ArchiveTest extends GroupTestBase {
   @Test
   void archiveWithoutHistoryRetainsOnlyTheRangeAfterItsOlderSnapshot() throws Exception {
     var defaults = group.settings;
-    group.settings = builder -> defaults.apply(builder).historyBytes(0);
+    group.settings = builder -> defaults.apply(builder).historyBytes(0).archiveMembers(1);
     RecordingApplication member = group.addMember(new RecordingApplication());
     int messageCount = 0;
     while (member.getMember().getStatus().counters().getOrDefault("archive_snapshots", 0L) < 5) {
@@ -196,6 +199,8 @@ class ArchiveTest extends GroupTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void founderWithoutAnIntactViewRecordKeepsItsHistory(boolean deleted) throws Exception {
+    var defaults = group.settings;
+    group.settings = builder -> defaults.apply(builder).archiveMembers(1);
     RecordingApplication first = group.addMember(new RecordingApplication());
     sendAndAwaitAcceptance(first.getMember(), 1);
     crash(List.of(first));

@@ -98,6 +98,15 @@ final class LocalGroup implements AfterEachCallback {
                 .allMatch(it -> it.view != null && Set.copyOf(it.view.members()).equals(expected)));
   }
 
+  /** Returns the settings of a member whose data directory is {@code name} in {@code directory}. */
+  static MemberConfig.Builder configureMember(Path directory, String name, Member... seeds) {
+    return MemberConfig.builder(NAME, "127.0.0.1:0")
+        .disableSecurity()
+        .name(name)
+        .dataDirectory(directory.resolve(name))
+        .seeds(Stream.of(seeds).map(it -> it.getSelf().address()).toList());
+  }
+
   List<RecordingApplication> startMembers(int count) {
     return startMembers(count, RecordingApplication::new);
   }

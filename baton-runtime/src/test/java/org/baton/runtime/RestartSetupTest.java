@@ -63,7 +63,7 @@ class RestartSetupTest {
 
   @Test
   void restartNeedsOneAddressFamilyOfASeed() {
-    Member founder = found(createBuilder("m0").build(), STATELESS);
+    Member founder = found(createBuilder("m0").archiveMembers(1).build(), STATELESS);
     founder.leave().join();
     String seed =
         founder.getSelf().address().replace("127.0.0.1", LoopbackResolverProvider.DUAL_STACK_NAME);
@@ -163,7 +163,7 @@ class RestartSetupTest {
 
   @Test
   void replayContinuesAfterACallbackLeavesTheInterruptStatusSet() {
-    Member founder = found(createBuilder("m0").build(), STATELESS);
+    Member founder = found(createBuilder("m0").archiveMembers(1).build(), STATELESS);
     founder.multicast(ByteBuffer.allocate(8)).join();
     founder.multicast(ByteBuffer.allocate(8)).join();
     founder.close();
@@ -173,7 +173,7 @@ class RestartSetupTest {
 
   @Test
   void statelessMemberIsRefusedOnADirectoryWithoutARecord() throws IOException {
-    Member founder = found(createBuilder("m0").build(), new Total());
+    Member founder = found(createBuilder("m0").archiveMembers(1).build(), new Total());
     founder.multicast(ByteBuffer.allocate(8)).join();
     founder.close();
     Files.delete(directory.resolve("m0/view"));
@@ -220,11 +220,7 @@ class RestartSetupTest {
   }
 
   private MemberConfig.Builder createBuilder(String name, Member... seeds) {
-    return MemberConfig.builder(LocalGroup.NAME, "127.0.0.1:0")
-        .disableSecurity()
-        .name(name)
-        .dataDirectory(directory.resolve(name))
-        .seeds(Stream.of(seeds).map(it -> it.getSelf().address()).toList());
+    return LocalGroup.configureMember(directory, name, seeds);
   }
 
   private static <T> T overrideMethod(

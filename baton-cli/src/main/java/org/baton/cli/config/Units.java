@@ -2,6 +2,7 @@ package org.baton.cli.config;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,7 +18,7 @@ public final class Units {
 
   private Units() {}
 
-  /** Converts text such as {@code 10s} or {@code 1.5 min}. */
+  /** Converts text such as {@code 10s}, {@code 1.5 min}, or the {@code PT10S} of ISO 8601. */
   public static final class DurationConverter implements ITypeConverter<Duration> {
     private static final List<Unit> UNITS =
         List.of(
@@ -25,11 +26,19 @@ public final class Units {
             new Unit("s", Duration.ofSeconds(1).toNanos()),
             new Unit("m", Duration.ofMinutes(1).toNanos()),
             new Unit("min", Duration.ofMinutes(1).toNanos()),
-            new Unit("h", Duration.ofHours(1).toNanos()));
+            new Unit("h", Duration.ofHours(1).toNanos()),
+ new Unit("d", Duration.ofDays(1).toNanos()));
 
     @Override
     public Duration convert(String text) {
-      return Duration.ofNanos(parseQuantity(text, UNITS));
+      if (!text.matches("(?i)P[^-]*")) {
+        return Duration.ofNanos(parseQuantity(text, UNITS));
+      }
+      try {
+        return Duration.ofNanos(Duration.parse(text).toNanos());
+      } catch (DateTimeParseException | ArithmeticException e) {
+        throw new TypeConversionException("'" + text + "' is not an ISO 8601 duration below 292 years");
+      }
     }
   }
 
@@ -41,6 +50,9 @@ public final class Units {
             new Unit("KiB", 1L << 10),
             new Unit("MiB", 1L << 20),
             new Unit("GiB", 1L << 30),
+            new Unit("Ki", 1L << 10),
+            new Unit("Mi", 1L << 20),
+            new Unit("Gi", 1L << 30),
             new Unit("kB", 1_000),
             new Unit("MB", 1_000_000),
             new Unit("GB", 1_000_000_000));

@@ -32,7 +32,7 @@ public record Durability(
 
   public static Durability createProvisional(
       int archiveSize, Optional<Restart> restart, ViewRecord record) {
-    ViewRecord first = archiveSize == 1 ? record : record.requireSecondCopy();
+    ViewRecord first = record.withSecondCopy(archiveSize != 1);
     return new Durability(archiveSize, restart, false, first, false, List.of());
   }
 

@@ -187,7 +187,7 @@ public record ViewRecord(
    * See {@link SoleVoters#needsSecondCopy}. Release 0.3.0, the first with a lineage, left it unset
    * only where no member had archived beside the sole voter.
    */
-  public ViewRecord requireSecondCopy() {
+  public ViewRecord withSecondCopy(boolean isNeeded) {
     return new ViewRecord(
         groupId,
         version,
@@ -196,7 +196,7 @@ public record ViewRecord(
         departed,
         formerArchiveMembers,
         lineage,
-        new SoleVoters(true, !lineage.equals(Lineage.UNRECORDED)));
+        new SoleVoters(isNeeded, !lineage.equals(Lineage.UNRECORDED)));
   }
 
   ViewRecord revise(Membership membership, List<DurableView> newViews, boolean seals) {

@@ -50,7 +50,7 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
   private final JoinClient joinClient;
   private final PendingJoiners joiners;
   private @Nullable EpochStart epochStart;
-  private @Nullable Membership membership;
+  private @Nullable GroupState state;
   private boolean isAdmitting = true;
 
   private byte @Nullable [] encodedEpochStart;
@@ -88,8 +88,8 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
   }
 
   @Override
-  public void onState(GroupState state, Roster roster) {
-    membership = state.membership();
+  public void onState(GroupState next, Roster roster) {
+    state = next;
   }
 
   @Override
@@ -98,13 +98,13 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
   }
 
   private void onMessage(Peer source, AdmissionMessage message) {
-    if (membership == null || !isAdmitting) {
+    if (state == null || !isAdmitting) {
       joinClient.onMessage(source, message);
       return;
     }
     switch (message) {
-      case AdmissionMessage.Apply apply -> answerJoiner(source, apply, membership);
-      case AdmissionMessage.FoundingRequest _ -> sendRedirect(source, membership);
+      case AdmissionMessage.Apply apply -> answerJoiner(source, apply, state.membership());
+      case AdmissionMessage.FoundingRequest _ -> sendRedirect(source, state.membership());
       case AdmissionMessage.CheckAddress _, AdmissionMessage.AddressInUse _ ->
           joinClient.onMessage(source, message);
       default -> {}
@@ -112,17 +112,20 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
   }
 
   private Optional<Long> findGroupId() {
-    GroupState state = requireNonNull(epochStart).state();
-    return state.durability().map(durability -> durability.record().groupId());
+    return requireNonNull(epochStart).state().durability().map(durability -> durability.record().groupId());
   }
 
   private void answerJoiner(Peer joiner, AdmissionMessage.Apply apply, Membership current) {
     Optional<Departure> departure = current.findDeparture(joiner.id());
+    Optional<String> conflict =
+        apply.hasState() == hasState
+            ? apply.settings().findConflict(requireNonNull(state))
+            : Optional.of(LocalMember.describeStateMismatch(hasState));
     if (apply.groupId().isPresent() && !apply.groupId().equals(findGroupId())) {
       channel.send(joiner, new AdmissionMessage.OtherGroup(apply.address()));
-    } else if (apply.hasState() != hasState) {
+    } else if (conflict.isPresent()) {
       String reason =
-          "refused by " + apply.address() + ": " + LocalMember.describeStateMismatch(hasState);
+          "refused by " + apply.address() + ": " + conflict.get();
       channel.send(joiner, new AdmissionMessage.Refuse(false, reason));
     } else if (current
         .findNodeOf(joiner.id())

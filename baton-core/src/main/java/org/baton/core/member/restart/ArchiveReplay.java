@@ -119,7 +119,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
   }
 
   /** {@code fenced} is the highest record among the members that promised the generation. */
-  EpochStart createEpochStart(Peer founder, Restart restart, ViewRecord fenced) {
+  EpochStart createEpochStart(Peer founder, Restart restart, ViewRecord fenced, Optional<Integer> forcedArchiveSize) {
     GroupState last = requireNonNull(lastState);
     List<Departure> departures = listDepartures(last, fenced, restart);
     ViewRecord record =
@@ -132,7 +132,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
             fenced.formerArchiveMembers(),
             extendLineage(founder, restart, fenced, departures),
             fenced.soleVoters());
-    int archiveSize = last.durability().orElseThrow().archiveSize();
+    int archiveSize = forcedArchiveSize.orElse(last.durability().orElseThrow().archiveSize());
     Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
     GroupState first = last.startGeneration(founder, departures, durability);
     List<SwapRecord> swaps =

@@ -1,5 +1,6 @@
 package org.baton.core.member.restart;
 
+import org.baton.core.member.join.FoundingSettings;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -193,7 +194,14 @@ public final class Startup {
       terminateToRejoin(reason);
       return;
     }
-    node.enter(replay.createEpochStart(local.self(), restart, fenced));
+    FoundingSettings settings = FoundingSettings.readFrom(local.config());
+    EpochStart start =
+        replay.createEpochStart(
+            local.self(), restart, fenced, settings.findArchiveSize().filter(_ -> restart.forced()));
+    settings
+        .findConflict(start.state())
+        .map(conflict -> new Termination(Termination.Cause.FAILED, conflict))
+        .ifPresentOrElse(terminator, () -> node.enter(start));
   }
 
   /** Returns false, and terminates this member, if its application does not suit the group. */

@@ -123,7 +123,7 @@ public record MemberRecord(
             hasState,
             memberIds,
             promise,
-            view.requireSecondCopy(),
+            view.withSecondCopy(true),
             forcedRestart,
             hasUnverifiedFiles)
         : this;

@@ -58,7 +58,7 @@ class RestartStatusTableTest {
     Peer witness = new Peer(9, "m2", "host9", "host9:7800");
     for (boolean isShared : List.of(false, true)) {
       List<Peer> departed = isShared ? List.of(createPeer(2), witness) : List.of(witness);
-      ViewRecord record = createRecord(1, 1, departed, Lineage.UNRECORDED).requireSecondCopy();
+      ViewRecord record = createRecord(1, 1, departed, Lineage.UNRECORDED).withSecondCopy(true);
       RestartStatusTable table = new RestartStatusTable(record);
       addDirectory(table, 2, record);
 

@@ -1,0 +1,43 @@
+package org.baton.core.member.join;
+
+import java.util.List;
+import java.util.Optional;
+import org.baton.api.MemberConfig;
+import org.baton.api.ModuleSpec;
+import org.baton.core.state.GroupState;
+
+/**
+ * The settings that a founder applies, as far as they differ from the defaults. Any other member
+ * enters a group only if that has them too.
+ */
+public record FoundingSettings(int archiveMembers, List<ModuleSpec> modules) {
+  public static FoundingSettings readFrom(MemberConfig config) {
+    return new FoundingSettings(
+        config.archiveMembers(),
+        config.modules().stream().filter(it -> !MemberConfig.DEFAULT_MODULES.contains(it)).toList());
+  }
+
+  /** Returns the number of archive members, if it is not the default. */
+  public Optional<Integer> findArchiveSize() {
+    return Optional.of(archiveMembers).filter(it -> it != MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS);
+  }
+
+  /** Describes a setting that {@code state} lacks. After a swap, initial modules have no meaning. */
+  public Optional<String> findConflict(GroupState state) {
+    int archiveSize = state.durability().map(it -> it.archiveSize()).orElse(archiveMembers);
+    if (findArchiveSize().orElse(archiveSize) != archiveSize) {
+      return Optional.of(
+          "archiveMembers (--archive-members) is %d, but the group has %s; remove the setting, which only a founding or a forced restart applies"
+              .formatted(
+                  archiveMembers,
+                  archiveSize == MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS ? "the default" : archiveSize));
+    }
+    return modules.stream()
+        .filter(_ -> state.deployment().history().entries().isEmpty())
+        .filter(it -> !state.deployment().getInstallation(it.kind()).spec().equals(it))
+        .findFirst()
+        .map(
+            "module (--module) is %s, but the group was founded with another; remove the setting, and swap the module"
+                ::formatted);
+  }
+}
