@@ -142,7 +142,7 @@ class Restart(NamedTuple):
 
 
 class Terminated(NamedTuple):
-    """The last event. Connect again to join as a new member."""
+    """The last event. Connect again to join as a new member, unless `cause` is SHUT_DOWN."""
 
     cause: str
     detail: str

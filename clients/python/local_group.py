@@ -63,6 +63,17 @@ class LocalGroup(ExitStack):
                 raise RuntimeError(f"daemon {name} did not listen; exit code {daemon.returncode}")
             time.sleep(0.02)
 
+    def shut_down_group(self, address: str) -> int:
+        """Return the index of the last message."""
+        arguments = [
+            "shutdown",
+            "--json",
+            f"--address={address}",
+            f"--group={GROUP}",
+            f"--credentials={self.credentials}",
+        ]
+        return int(json.loads(subprocess.check_output([*self._command, *arguments]))["last_index"])
+
     def signal_daemon(self, name: str, signal_number: signal.Signals) -> None:
         self._daemons[name].send_signal(signal_number)
 

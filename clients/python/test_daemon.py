@@ -19,6 +19,43 @@ def receive_until(member, condition):
     raise TimeoutError(f"no event for {TIMEOUT_SECONDS} s")
 
 
+class ShutdownTest(unittest.TestCase):
+    def start_members(self, group, *founder_options):
+        members = []
+        for name in "abc":
+            seeds = [f"--seed={it.peer.address}" for it in members]
+            group.start_daemon(name, *(seeds or founder_options))
+            members.append(group.connect_member(name, has_state=False))
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(self.receive_full_view, members))
+        return members
+
+    def receive_full_view(self, member):
+        receive_until(member, lambda it: isinstance(it, baton.View) and len(it.members) == 3)
+
+    def test_daemons_exit_at_one_index_and_restart_without_a_force(self):
+        group = self.enterContext(LocalGroup())
+        members = self.start_members(group, "--found")
+        for member in members:
+            for _ in range(100):
+                member.send_message(b"order")
+
+        last_index = group.shut_down_group(members[1].peer.address)
+
+        for name, member in zip("abc", members, strict=True):
+            events = list(member)
+            self.assertEqual(sum(isinstance(it, baton.Message) for it in events), last_index)
+            self.assertEqual(events[-1].cause, "SHUT_DOWN")
+            self.assertEqual(member.get_pending_ids(), [])
+            self.assertEqual(group.wait_for_exit(name), 0)
+        self.assertGreater(last_index, 0)
+
+        restarted = self.start_members(group)[0]
+        restarted.send_message(b"order")
+        message = receive_until(restarted, lambda it: isinstance(it, baton.Message))
+        self.assertEqual(message.index, last_index + 1)
+
+
 class DaemonTest(unittest.TestCase):
     def setUp(self):
         self.executor = self.enterContext(ThreadPoolExecutor())

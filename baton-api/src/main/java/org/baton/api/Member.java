@@ -72,6 +72,17 @@ public interface Member extends AutoCloseable {
    */
   CompletableFuture<Restart> forceRestart();
 
+  /**
+   * Stops the whole group at one index, and keeps its view for the restart. Every member refuses
+   * new sends, completes its earlier ones, delivers through that index, and terminates as {@link
+   * Termination.Cause#SHUT_DOWN}. A pending swap is aborted.
+   *
+   * <p>The future completes with the index of the last message, once every member and every working
+   * archive has it. It fails with an {@link IllegalStateException} if this member has no majority,
+   * or terminates first.
+   */
+  CompletableFuture<Long> shutDownGroup();
+
   /** Refuses new sends, waits for the results of earlier ones, and leaves the group. */
   CompletableFuture<Void> leave();
 

@@ -17,7 +17,7 @@ public enum Refusal {
   NO_MAJORITY(-3),
   /** The member has not finished joining. */
   NOT_JOINED(-4),
-  /** The member is leaving, or has terminated. */
+  /** The member is leaving, its group is shutting down, or it has terminated. */
   TERMINATED(-5);
 
   private final long code;

@@ -30,6 +30,8 @@ public record Termination(Cause cause, String detail, boolean shouldRejoin) {
      * No member answered the joiner for 30 s. Join again, with current seeds. A founder, or a
      * member with a used data directory, waits instead.
      */
-    JOIN_TIMED_OUT
+    JOIN_TIMED_OUT,
+    /** {@link Member#shutDownGroup} was called on some member. Do not join again by yourself. */
+    SHUT_DOWN
   }
 }

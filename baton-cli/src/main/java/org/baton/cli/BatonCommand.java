@@ -1,5 +1,6 @@
 package org.baton.cli;
 
+import org.baton.cli.operator.ShutdownCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -63,6 +64,7 @@ public final class BatonCommand {
           SendCommand.class,
           TailCommand.class,
           EvictCommand.class,
+          ShutdownCommand.class,
           ArchiveCommand.class,
           CredentialsCommand.class,
           AuthorizeFoundingCommand.class,

@@ -1,5 +1,6 @@
 package org.baton.cli;
 
+import org.baton.api.Termination;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -66,6 +67,17 @@ class InspectionCommandsTest extends AdminTestBase {
 
     assertThat(run("send", "text").assertExitCode(1).output()).startsWith("refused: b#");
     assertThat(members.getFirst().offer(ByteBuffer.allocate(0))).isEqualTo(1);
+  }
+
+  @Test
+  void onlyAnOperatorShutsTheGroupDown() {
+    run("shutdown", "--identity=member").assertExitCode(3);
+    run("send", "order").assertExitCode(0);
+
+    assertThat(run("shutdown").assertExitCode(0).output()).contains("stopped after index 1");
+
+    assertThat(members)
+        .allMatch(it -> it.whenTerminated().join().cause() == Termination.Cause.SHUT_DOWN);
   }
 
   @Test

@@ -59,6 +59,7 @@ class LocalClusterTest {
         .containsPattern("m2#\\w+ +left");
 
     assertThat(run("cluster", "down").assertExitCode(0).output()).contains("m1", "m3");
+    assertThat(directory.resolve("m3.log")).content().contains("was shut down after index");
     for (JsonNode member : members) {
       await().until(() -> ProcessHandle.of(member.get("pid").asLong()).isEmpty());
     }

@@ -226,6 +226,11 @@ final class RuntimeMember implements ManagedMember {
   }
 
   @Override
+  public CompletableFuture<Long> shutDownGroup() {
+    return member.shutDownGroup();
+  }
+
+  @Override
   public CompletableFuture<Restart> forceRestart() {
     return member.forceRestart();
   }

@@ -86,7 +86,7 @@ public final class MemberDaemon implements AutoCloseable {
     var _ = stopTimedOut.completeOnTimeout(true, leaveTimeout.toMillis(), MILLISECONDS);
   }
 
-  /** Returns the cause of the failure, or empty after a requested stop. */
+  /** Returns the cause of the failure, or empty after a requested stop or a shutdown. */
   public Optional<String> run(Optional<Starter> founderStarter) {
     MemberConfig config = initialConfig;
     boolean isFounder = founderStarter.isPresent();
@@ -118,7 +118,7 @@ public final class MemberDaemon implements AutoCloseable {
       if (end != null) {
         var _ = waitWhileReading(client.join().outputEnded(), client.join());
       }
-      if (stopRequested.isDone()) {
+      if (stopRequested.isDone() || (end != null && end.cause() == Termination.Cause.SHUT_DOWN)) {
         return Optional.empty();
       }
       if (end != null && end.cause() == Termination.Cause.FAILED) {

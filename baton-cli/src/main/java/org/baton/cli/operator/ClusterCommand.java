@@ -1,5 +1,7 @@
 package org.baton.cli.operator;
 
+import org.baton.runtime.admin.AdminClient;
+import org.baton.api.Credentials;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -179,7 +181,7 @@ public final class ClusterCommand {
     public Integer call() throws IOException, InterruptedException {
       try (FileChannel _ = directory.acquireLock()) {
         List<MemberProcess> processes = directory.readRunningMembers();
-        if (!stopProcesses(processes)) {
+        if (!shutDownGroup(processes) && !stopProcesses(processes)) {
           console.printError("processes are still running after SIGKILL; see " + directory);
           return AdminCommand.EXIT_FAILED;
         }
@@ -192,6 +194,24 @@ public final class ClusterCommand {
         console.printResult(Map.of("stopped", names), List.of(text));
         return ExitCode.OK;
       }
+    }
+
+    /** Returns whether all processes have ended. A group without a majority cannot shut down. */
+    private boolean shutDownGroup(List<MemberProcess> processes)
+        throws IOException, InterruptedException {
+      List<String> addresses = directory.readAddresses();
+      if (addresses.isEmpty()) {
+        return false;
+      }
+      Credentials operator =
+          Credentials.inDirectory(directory.getCredentialsDirectory(), Role.OPERATOR.toString());
+      try {
+        new AdminClient(addresses, ClusterDirectory.GROUP, Optional.of(operator))
+            .shutDownGroup(STOP_TIMEOUT);
+      } catch (AdminClient.UnavailableException | IllegalArgumentException _) {
+        return false;
+      }
+      return awaitExit(processes);
     }
   }
 
@@ -212,6 +232,10 @@ public final class ClusterCommand {
   private static boolean signalAndAwait(
       List<MemberProcess> processes, Consumer<ProcessHandle> signal) throws InterruptedException {
     processes.forEach(process -> process.findHandle().ifPresent(signal));
+    return awaitExit(processes);
+  }
+
+  private static boolean awaitExit(List<MemberProcess> processes) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
     while (processes.stream().anyMatch(process -> process.findHandle().isPresent())) {
       if (System.nanoTime() - deadlineNanos >= 0) {

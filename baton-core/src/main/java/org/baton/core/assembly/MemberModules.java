@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.core.member.lifecycle.GroupShutdown;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +45,7 @@ record MemberModules(
     Optional<HistoryModule> history,
     RestartModule restart,
     RemovalModule removal,
+    GroupShutdown shutdown,
     DiagnosticsModule diagnostics) {
 
   static MemberModules install(
@@ -158,6 +160,9 @@ record MemberModules(
         history,
         restart,
         removal,
+        stack.install(
+            FixedModule.SHUTDOWN,
+            context -> new GroupShutdown(context, lifecycle, archive::onLeft)),
         diagnostics);
   }
 

@@ -193,10 +193,12 @@ final class StackDriver implements Network.Receiver {
   }
 
   private void updateDetails() {
-    boolean leaving =
-        leaveRequested
+    boolean isShuttingDown = lifecycle.isShuttingDown();
+    boolean isDrained =
+        (leaveRequested || isShuttingDown)
             && sendQueue.isFullyAccepted()
             && !deliveryQueue.getBacklog().needsArchives();
+    boolean leaving = leaveRequested && isDrained;
     if (leaving && !consumer.hasEntered()) {
       // A joiner has nothing to hand over until it is admitted.
       lifecycle.depart(new Termination(Termination.Cause.LEFT, "it left"));
@@ -208,7 +210,8 @@ final class StackDriver implements Network.Receiver {
             modules.archive().getDiskStatus(),
             modules.preparer().getPreparation().map(modules.archive()::restrictPreparation),
             modules.removal().getSettledEpoch(),
-            modules.removal().getEntrySlot());
+            modules.removal().getEntrySlot(),
+ isShuttingDown && isDrained);
     if (!latest.equals(details)) {
       details = latest;
       modules.node().submit(new NodeRequest.ReportChanged());

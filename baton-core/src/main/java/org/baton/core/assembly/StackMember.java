@@ -230,6 +230,14 @@ public final class StackMember implements ManagedMember {
   }
 
   @Override
+  public CompletableFuture<Long> shutDownGroup() {
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    lifecycle.executeOnProtocolThread(() -> modules.shutdown().requestShutdown(result));
+    lifecycle.failOnTermination(result);
+    return result;
+  }
+
+  @Override
   public boolean permitsOperatorSends() {
     return permitsOperatorSends;
   }

@@ -37,6 +37,8 @@ public record MemberReport(
    * @param settledEpoch on the leader's delegate, its epoch once the nodes that left before it have
    *     terminated or fallen silent; otherwise 0
    * @param entrySlot the slot that admitted the member
+   * @param isDrained the group is shutting down, all of the member's sends are accepted, and it
+   *     needs no archive to deliver its backlog
    */
   public record Details(
       boolean modulesLoaded,
@@ -44,9 +46,10 @@ public record MemberReport(
       DiskStatus disk,
       Optional<SwapPreparation> swap,
       long settledEpoch,
-      long entrySlot) {
+      long entrySlot,
+ boolean isDrained) {
     public static final Details INITIAL =
-        new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0);
+        new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0, false);
   }
 
   public boolean hasDroppedSlots() {

@@ -179,6 +179,12 @@ public sealed interface Command {
   /** The only voter of {@code revision} leaves. See {@link Durability#isSealed}. */
   record SealView(long revision) implements Command {}
 
+  /** Starts {@link ShutdownPhase#DRAINING}. */
+  record Drain() implements Command {}
+
+  /** Starts {@link ShutdownPhase#STOPPED}, if {@code epoch} has not ended. */
+  record Stop(long epoch) implements Command {}
+
   /** Enough members have synced {@code revision}, and {@code change} leads to its prepared view. */
   record CommitView(long revision, ChangeView change, long durableIndex) implements Command {
     @Override

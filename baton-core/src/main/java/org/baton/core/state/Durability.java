@@ -82,7 +82,7 @@ public record Durability(
             && other.views().stream().anyMatch(exceedsRecoveredIndex));
   }
 
-  /** Tells whether the last member has left, so that this generation gets no further view. */
+  /** Tells whether the last member has left or the group has stopped, so that no view follows. */
   public boolean isSealed() {
     return established && !record.soleVoters().isUnsealed();
   }

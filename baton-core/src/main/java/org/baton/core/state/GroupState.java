@@ -14,7 +14,14 @@ import org.baton.spi.Roster;
  * @param durability empty in a memory-only group
  */
 public record GroupState(
-    Membership membership, Deployment deployment, Optional<Durability> durability) {
+    Membership membership,
+    Deployment deployment,
+    Optional<Durability> durability,
+    ShutdownPhase shutdown) {
+  public GroupState(Membership membership, Deployment deployment, Optional<Durability> durability) {
+    this(membership, deployment, durability, ShutdownPhase.NONE);
+  }
+
   /** Returns the first state of a memory-only group. */
   public static GroupState found(Peer founder, List<ModuleSpec> modules) {
     return new GroupState(

@@ -27,13 +27,14 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         new DeploymentEditor(current.deployment(), orderedIndex, swapEvents::add);
     DurabilityEditor views = new DurabilityEditor(current.durability());
     Membership membership = current.membership();
+    ShutdownPhase shutdown = current.shutdown();
     boolean hasNewDelegate = false;
     for (Command command : commands) {
       switch (command) {
         case Command.Checkpoint _ -> editor.recordCheckpoint();
         case Command.ChangeView change -> {
           // One slot ends at most one epoch.
-          if (membership.epoch() == current.getEpoch()) {
+          if (membership.epoch() == current.getEpoch() && shutdown != ShutdownPhase.STOPPED) {
             Membership changed = MembershipRules.changeView(membership, change, lastSequences);
             membership = views.changeView(membership, changed);
           }
@@ -48,6 +49,17 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.PrepareView prepare -> views.prepareView(prepare, membership);
         case Command.CancelView cancel -> views.cancelView(cancel.revision(), membership);
         case Command.SealView seal -> views.sealView(seal.revision(), membership);
+        case Command.Drain _ -> {
+          if (shutdown == ShutdownPhase.NONE && !current.isProvisional()) {
+            shutdown = ShutdownPhase.DRAINING;
+          }
+        }
+        case Command.Stop stop -> {
+          if (shutdown == ShutdownPhase.DRAINING && stop.epoch() == membership.epoch()) {
+            shutdown = ShutdownPhase.STOPPED;
+            views.sealView(views.build().map(Durability::getRevision).orElse(0L), membership);
+          }
+        }
         case Command.Nominate nomination -> views.nominate(nomination);
         case Command.ReportSync _, Command.Credit _, Command.Barrier _, Command.MarkRecord _ -> {}
         case Command.RecordDelegate takeover -> {
@@ -90,8 +102,11 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
             .isPresent()) {
       editor.abortPendingSwap(SoleVoters.SWAP_REFUSAL);
     }
+    if (shutdown != ShutdownPhase.NONE && editor.build().pendingSwap().isPresent()) {
+      editor.abortPendingSwap("the group is shutting down");
+    }
     editor.advanceSwap(membership.voters());
-    GroupState next = new GroupState(membership, editor.build(), views.build());
+    GroupState next = new GroupState(membership, editor.build(), views.build(), shutdown);
     return new Transition(next.equals(current) ? current : next, swapEvents);
   }
 

@@ -36,6 +36,7 @@ public enum FixedModule {
   FAILOVER(27),
   MODULE_FRAMES(30),
   REMOVAL(28),
+  SHUTDOWN(29),
   DELEGATE_ANNOUNCER(31),
   HISTORY(32);
 

@@ -251,6 +251,29 @@ public final class AdminClient {
   }
 
   /**
+   * Calls {@link org.baton.api.Member#shutDownGroup}, on the next member if one fails, and returns
+   * the last index. Call {@link #getStatus} first to learn the addresses of all members.
+   *
+   * @throws UnavailableException if no member has confirmed it; the shutdown may still complete
+   */
+  public long shutDownGroup(Duration timeout) throws UnavailableException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Map<String, String> failures = new LinkedHashMap<>();
+    for (String address : addresses) {
+      Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
+      if (remaining.isNegative()) {
+        break;
+      }
+      try (AdminConnection connection = sendRequest(address, new AdminMessage.ShutDown())) {
+        return awaitReply(connection, AdminMessage.Stopped.class, remaining).lastIndex();
+      } catch (IOException e) {
+        failures.put(address, describeFailure(e));
+      }
+    }
+    throw new UnavailableException(failures);
+  }
+
+  /**
    * Multicasts {@code payload} as a message of {@code sender}. It is never retried.
    *
    * @throws UnavailableException if the connection failed before anything was sent

@@ -76,6 +76,11 @@ sealed interface AdminMessage {
     }
   }
 
+  /** Answered by periodic {@link Heartbeat}, and then {@link Stopped}. */
+  record ShutDown() implements AdminMessage {}
+
+  record Stopped(long lastIndex) implements AdminMessage {}
+
   record Status(MemberReport report) implements AdminMessage {}
 
   record Modules(List<ModuleDescription> modules) implements AdminMessage {}

@@ -76,6 +76,10 @@ public final class AdminServer implements Consumer<AdminConnection> {
         case AdminMessage.Send(byte[] payload) -> sendMessage(payload, connection);
         case AdminMessage.Tail() -> streamMessages(connection);
         case AdminMessage.Evict request -> requestEviction(request, connection);
+        case AdminMessage.ShutDown() -> {
+          LOGGER.warn("The shutdown of the group is requested by {}", getOperator(connection));
+          yield awaitReply(member.shutDownGroup(), AdminMessage.Stopped::new, connection);
+        }
         case AdminMessage other ->
             new AdminMessage.Failure(other.getClass().getSimpleName() + " is not a request");
       };
@@ -148,13 +152,8 @@ public final class AdminServer implements Consumer<AdminConnection> {
 
   private AdminMessage requestEviction(AdminMessage.Evict request, AdminConnection connection)
       throws IOException, InterruptedException {
-    String operator =
-        connection.getPeerCertificates().stream()
-            .findFirst()
-            .map(LoadedCredentials::getCommonName)
-            .orElse("an operator");
     String reason =
-        "requested by " + operator + (request.reason().isEmpty() ? "" : ": " + request.reason());
+        "requested by " + getOperator(connection) + (request.reason().isEmpty() ? "" : ": " + request.reason());
     return awaitReply(
         member.requestEviction(request.memberId(), reason),
         refusal ->
@@ -162,6 +161,13 @@ public final class AdminServer implements Consumer<AdminConnection> {
                 .<AdminMessage>map(AdminMessage.Refused::new)
                 .orElseGet(AdminMessage.EvictionRequested::new),
         connection);
+  }
+
+  private static String getOperator(AdminConnection connection) {
+    return connection.getPeerCertificates().stream()
+        .findFirst()
+        .map(LoadedCredentials::getCommonName)
+        .orElse("an operator");
   }
 
   /** Sends heartbeats until {@code result} is complete. */

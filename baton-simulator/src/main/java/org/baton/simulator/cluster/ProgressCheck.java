@@ -63,7 +63,7 @@ public final class ProgressCheck {
         throw abortWithoutProgress();
       }
       demandRefusals();
-      if (hasLastMemberLeft()) {
+      if (hasLastMemberLeft() || isShutDown()) {
         return Ending.LAST_MEMBER_LEFT;
       }
       return hasCrashedMajority(getLastAnnouncedView()) || !hasUnannouncedEviction()
@@ -89,7 +89,13 @@ public final class ProgressCheck {
   }
 
   private boolean hasGroupEnded() {
-    return isMajorityLost() || hasLastMemberLeft();
+    return isMajorityLost() || hasLastMemberLeft() || isShutDown();
+  }
+
+  private boolean isShutDown() {
+    return cluster.getMembers().stream()
+        .map(member -> member.getApplication().getTermination())
+        .allMatch(it -> it != null && it.cause() == Termination.Cause.SHUT_DOWN);
   }
 
   private boolean hasLastMemberLeft() {

@@ -156,6 +156,10 @@ public final class SimulatedMember {
     return member.requestEviction(target.getSelf().id(), "an operator evicted it");
   }
 
+  public CompletableFuture<Long> shutDownGroup() {
+    return member.shutDownGroup();
+  }
+
   public CompletableFuture<Restart> forceRestart() {
     return member.forceRestart();
   }

@@ -1,5 +1,7 @@
 package org.baton.simulator.schedule;
 
+import java.util.concurrent.CompletableFuture;
+import org.baton.simulator.cluster.ShutdownCheck;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -80,6 +82,27 @@ final class ArchiveRun {
       poller.stop();
       runAbandonedHistory();
     }
+    if (random.nextBoolean(0.3)) {
+      runGroupShutdown();
+    }
+  }
+
+  /** Shuts the group down under load, in half of the runs with a crash of any other member. */
+  private void runGroupShutdown() {
+    cluster.runFor(REPAIR_TIME);
+    cluster.getWorkload().start(settings.workload());
+    cluster.runFor(Duration.ofNanos(random.nextNanos(10, 1000)));
+    List<SimulatedMember> members =
+        random.sample(cluster.listRunning(), cluster.listRunning().size());
+    CompletableFuture<Long> result = members.getFirst().shutDownGroup();
+    if (members.size() > 2 && archive.memberCount() != 1 && random.nextBoolean(0.5)) {
+      cluster.runFor(Duration.ofNanos(random.nextNanos(0, 200)));
+      faults.crash(members.getLast(), random.nextBoolean(0.5));
+      members = members.subList(0, members.size() - 1);
+    }
+    ShutdownCheck.awaitEnd(cluster, result, members);
+    cluster.getWorkload().stop();
+    demandRecovery();
   }
 
   /** Lets the members leave one by one under load, and damages the directory of the last one. */

@@ -205,7 +205,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
         isArchiving
             && !archiver.hasFailed()
             && node.getExecutedPosition().isAfter(reporter.getPosition());
-    if (archiver.isDurableMarkDue() || (isRemoved && (isRecording || isAppending))) {
+    if (archiver.isDurableMarkDue() || isRecording || (isRemoved && isAppending)) {
       leaveTimer.schedule(TimingConfig.DEFAULT.getBatchDelayNanos());
     } else {
       terminator.accept(requireNonNull(pendingLeave));

@@ -50,6 +50,7 @@ public final class Lifecycle {
   private final AtomicReference<@Nullable Termination> termination = new AtomicReference<>();
   private final ResumableSteps terminationSteps = new ResumableSteps();
   private volatile boolean hasDeliveredFirstView;
+  private volatile boolean isShuttingDown;
 
   public Lifecycle(LocalMember local, SendQueue sendQueue, DeliveryQueue deliveryQueue) {
     this.self = local.self();
@@ -164,7 +165,7 @@ public final class Lifecycle {
     var cause = new Termination(Termination.Cause.CLOSED, "close() was called");
     abort(cause);
     Termination requested = termination.get();
-    if (requested != null && requested.cause() == Termination.Cause.LEFT) {
+    if (requested != null && isOrderly(requested)) {
       // A callback that hangs must not keep this future incomplete.
       completeLeave(Objects.requireNonNullElse(deliveryQueue.getReportedCause(), cause));
     }
@@ -175,8 +176,28 @@ public final class Lifecycle {
     requestTermination(cause);
   }
 
+  /** Refuses new sends. From now on, the group ends this member without asking for a rejoin. */
+  void beginShutdown() {
+    sendQueue.close();
+    deliveryQueue.getBacklog().stopDropping();
+    isShuttingDown = true;
+  }
+
+  public boolean isShuttingDown() {
+    return isShuttingDown;
+  }
+
   /** Terminates by the protocol's decision, after the queued slots are delivered. */
-  public void depart(Termination cause) {
+  public void depart(Termination decided) {
+    if (isShuttingDown && decided.shouldRejoin()) {
+      completeLeave(decided);
+    }
+    Termination cause =
+        isShuttingDown && (decided.shouldRejoin() || decided.cause() == Termination.Cause.LEFT)
+            ? new Termination(
+                Termination.Cause.SHUT_DOWN,
+                "it ended before the group's shutdown was complete: " + decided.detail())
+            : decided;
     if (termination.get() == null) {
       LOG.info("{} terminates as {}: {}", self, cause.cause(), cause.detail());
     }
@@ -227,7 +248,7 @@ public final class Lifecycle {
   private void failFutures(Termination cause, IllegalStateException error) {
     completeFuture(() -> joined.completeExceptionally(error));
     completeFuture(() -> terminated.complete(error));
-    if (cause.cause() != Termination.Cause.LEFT) {
+    if (!isOrderly(cause)) {
       completeFuture(() -> left.completeExceptionally(error));
     }
   }
@@ -236,11 +257,15 @@ public final class Lifecycle {
     if (left.isDone()) {
       return;
     }
-    if (cause.cause() == Termination.Cause.LEFT) {
+    if (isOrderly(cause)) {
       completeFuture(() -> left.complete(null));
     } else {
       completeFuture(() -> left.completeExceptionally(createError(cause)));
     }
+  }
+
+  private static boolean isOrderly(Termination end) {
+    return end.cause() == Termination.Cause.LEFT || end.cause() == Termination.Cause.SHUT_DOWN;
   }
 
   private IllegalStateException createError(Termination cause) {

@@ -1,5 +1,6 @@
 package org.baton.core.node.stream;
 
+import org.baton.core.state.ShutdownPhase;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -59,13 +60,15 @@ final class StreamEncoder {
       Optional<Membership> membership,
       Optional<Deployment> deployment,
       Optional<Durability> durability,
-      Map<Long, Long> senderSequences) {
+      Map<Long, Long> senderSequences,
+      ShutdownPhase shutdown) {
     StreamRecord.NextState applyTo(GroupState previous) {
       GroupState state =
           new GroupState(
               membership.orElse(previous.membership()),
               deployment.orElse(previous.deployment()),
-              durability.or(previous::durability));
+              durability.or(previous::durability),
+ shutdown);
       return new StreamRecord.NextState(state, senderSequences);
     }
   }
@@ -153,7 +156,8 @@ final class StreamEncoder {
         findChange(next.state(), GroupState::membership),
         findChange(next.state(), GroupState::deployment),
         findChange(next.state(), GroupState::durability).flatMap(durability -> durability),
-        next.senderSequences());
+        next.senderSequences(),
+        next.state().shutdown());
   }
 
   private <T> Optional<T> findChange(GroupState state, Function<GroupState, T> getPart) {

@@ -33,6 +33,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   private final ViewPlanner planner;
   private final OrderingSuspension suspension;
   private final Departures departures;
+  private final ShutdownCoordinator shutdown;
   private final LeaderTask leaderTask;
   private long checkpointPeriodIndex = -1;
 
@@ -46,6 +47,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
     this.planner = new ViewPlanner(context, local, joiners, operatorEviction);
     this.suspension = new OrderingSuspension(context);
     this.departures = new Departures(context);
+    this.shutdown = new ShutdownCoordinator(context);
     this.leaderTask = new LeaderTask(context, this::submitCommands);
 
     context.subscribe(Group.SERVICE, this);
@@ -98,6 +100,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
       checkpointPeriodIndex = periodIndex;
       submitCheckpoint(roster);
     }
+    shutdown.stopIfDrained(state);
     planner.changeView(state, roster, departures.hasLeavingNodes());
   }
 
