@@ -1,6 +1,5 @@
 package org.baton.cli;
 
-import org.baton.cli.operator.ShutdownCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -22,6 +21,7 @@ import org.baton.cli.operator.HistoryCommand;
 import org.baton.cli.operator.MemberCommand;
 import org.baton.cli.operator.RollbackCommand;
 import org.baton.cli.operator.SendCommand;
+import org.baton.cli.operator.ShutdownCommand;
 import org.baton.cli.operator.SignJarsCommand;
 import org.baton.cli.operator.StackCommand;
 import org.baton.cli.operator.StatusCommand;

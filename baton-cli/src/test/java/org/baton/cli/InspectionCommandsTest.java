@@ -1,6 +1,5 @@
 package org.baton.cli;
 
-import org.baton.api.Termination;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -12,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Member;
+import org.baton.api.Termination;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 

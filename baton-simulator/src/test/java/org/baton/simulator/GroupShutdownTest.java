@@ -1,8 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.simulator.cluster.Outcome;
-import org.baton.simulator.cluster.Simulation;
-import org.baton.simulator.platform.SeededRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
@@ -27,8 +24,11 @@ import org.baton.api.Termination;
 import org.baton.core.storage.record.ArchiveCatalog;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.ShutdownCheck;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.platform.SeededRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,7 +1,5 @@
 package org.baton.cli.operator;
 
-import org.baton.runtime.admin.AdminClient;
-import org.baton.api.Credentials;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,7 +12,9 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.baton.api.Baton;
+import org.baton.api.Credentials;
 import org.baton.cli.daemon.SyntheticLoad;
+import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.memory.NodeDirectory;
 import org.baton.scenario.run.MemberJvmOptions;
 import org.baton.transport.security.CredentialGenerator;

@@ -33,10 +33,12 @@ public final class ShutdownCommand extends AdminCommand {
     try {
       long lastIndex = client.shutDownGroup(TIMEOUT);
       console.printResult(
-          Map.of("last_index", lastIndex), List.of("the group has stopped after index " + lastIndex));
+          Map.of("last_index", lastIndex),
+          List.of("the group has stopped after index " + lastIndex));
       return ExitCode.OK;
     } catch (AdminClient.UnavailableException e) {
-      console.printError("the shutdown is not confirmed, and may still complete: " + e.getMessage());
+      console.printError(
+          "the shutdown is not confirmed, and may still complete: " + e.getMessage());
       return EXIT_UNKNOWN;
     }
   }

@@ -1,6 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.member.lifecycle.GroupShutdown;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +18,7 @@ import org.baton.core.member.history.HistoryModule;
 import org.baton.core.member.join.Admission;
 import org.baton.core.member.join.JoinClient;
 import org.baton.core.member.join.RemovalModule;
+import org.baton.core.member.lifecycle.GroupShutdown;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.restart.RestartModule;
 import org.baton.core.member.restart.Startup;

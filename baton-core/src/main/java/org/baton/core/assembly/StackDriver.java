@@ -211,7 +211,7 @@ final class StackDriver implements Network.Receiver {
             modules.preparer().getPreparation().map(modules.archive()::restrictPreparation),
             modules.removal().getSettledEpoch(),
             modules.removal().getEntrySlot(),
- isShuttingDown && isDrained);
+            isShuttingDown && isDrained);
     if (!latest.equals(details)) {
       details = latest;
       modules.node().submit(new NodeRequest.ReportChanged());

@@ -47,7 +47,7 @@ public record MemberReport(
       Optional<SwapPreparation> swap,
       long settledEpoch,
       long entrySlot,
- boolean isDrained) {
+      boolean isDrained) {
     public static final Details INITIAL =
         new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0, false);
   }

@@ -8,8 +8,8 @@ import java.util.List;
  *
  * @param addresses empty. It only keeps the position of a stored field
  * @param needsSecondCopy {@code archiveMembers} is not 1, so a sole voter takes no sends or swaps
- * @param isUnsealed another view may follow this record's. False once {@link Durability#isSealed}, and
- *     in the records of release 0.3.0 and earlier
+ * @param isUnsealed another view may follow this record's. False once {@link Durability#isSealed},
+ *     and in the records of release 0.3.0 and earlier
  */
 public record SoleVoters(List<String> addresses, boolean needsSecondCopy, boolean isUnsealed) {
   public static final SoleVoters NONE = new SoleVoters(false, true);

@@ -153,7 +153,9 @@ public final class AdminServer implements Consumer<AdminConnection> {
   private AdminMessage requestEviction(AdminMessage.Evict request, AdminConnection connection)
       throws IOException, InterruptedException {
     String reason =
-        "requested by " + getOperator(connection) + (request.reason().isEmpty() ? "" : ": " + request.reason());
+        "requested by "
+            + getOperator(connection)
+            + (request.reason().isEmpty() ? "" : ": " + request.reason());
     return awaitReply(
         member.requestEviction(request.memberId(), reason),
         refusal ->

@@ -1,11 +1,10 @@
 package org.baton.simulator.schedule;
 
-import java.util.concurrent.CompletableFuture;
-import org.baton.simulator.cluster.ShutdownCheck;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.baton.api.Member;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
@@ -17,6 +16,7 @@ import org.baton.simulator.cluster.DirectoryFaults;
 import org.baton.simulator.cluster.FaultInjector;
 import org.baton.simulator.cluster.PersistentFaultCheck;
 import org.baton.simulator.cluster.ProgressCheck;
+import org.baton.simulator.cluster.ShutdownCheck;
 import org.baton.simulator.cluster.SimulatedApplication;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;

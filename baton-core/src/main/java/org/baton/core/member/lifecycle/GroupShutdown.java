@@ -1,7 +1,5 @@
 package org.baton.core.member.lifecycle;
 
-import org.baton.spi.Roster;
-import org.baton.spi.service.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +13,8 @@ import org.baton.core.state.ShutdownPhase;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
 /** Requests a shutdown of the group, and ends this member with it. See {@link ShutdownPhase}. */
@@ -29,7 +29,8 @@ public final class GroupShutdown implements ProtocolModule, OwnNode.Events {
   private @Nullable GroupState state;
 
   /** {@code terminator} ends the member once its disk has the final state. */
-  public GroupShutdown(ModuleContext context, Lifecycle lifecycle, Consumer<Termination> terminator) {
+  public GroupShutdown(
+      ModuleContext context, Lifecycle lifecycle, Consumer<Termination> terminator) {
     this.node = context.require(OwnNode.SERVICE);
     this.lifecycle = lifecycle;
     this.terminator = terminator;

@@ -1,6 +1,5 @@
 package org.baton.core.node.stream;
 
-import org.baton.core.state.ShutdownPhase;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -22,6 +21,7 @@ import org.baton.core.state.Deployment;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
+import org.baton.core.state.ShutdownPhase;
 import org.baton.spi.codec.Codec;
 
 /**
@@ -68,7 +68,7 @@ final class StreamEncoder {
               membership.orElse(previous.membership()),
               deployment.orElse(previous.deployment()),
               durability.or(previous::durability),
- shutdown);
+              shutdown);
       return new StreamRecord.NextState(state, senderSequences);
     }
   }
