@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param bindAddress where the member listens, as {@code host:port}; port 0 selects a free port
  * @param advertisedAddress where other members connect; port 0 stands for the bound port
  * @param seeds addresses of members to join through
- * @param modules the initial modules of a new group; a joiner adopts the group's, and is refused
- *     if it sets others before the group's first swap
+ * @param modules the initial modules of a new group; a joiner adopts the group's, and is refused if
+ *     it sets others before the group's first swap
  * @param credentials empty if TLS and operator authorization are disabled
  * @param sendBufferBytes the limit on bytes sent but not yet accepted
  * @param retentionBytes the limit on bytes retained for a lagging member. At half of it, the member
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *     quarters
  * @param dataDirectory where this member keeps its views and its archive; empty if memory-only
  * @param archiveMembers how many members of a new group archive, or {@link
- *     #AUTOMATIC_ARCHIVE_MEMBERS}; a joiner that sets another number than the group's is refused. A forced restart applies it
+ *     #AUTOMATIC_ARCHIVE_MEMBERS}; a joiner that sets another number than the group's is refused. A
+ *     forced restart applies it
  * @param snapshotIntervalBytes the archived bytes after which an archive member takes a snapshot
  * @param historyBytes the limit on the archived messages that no restart needs, or {@link
  *     #AUTOMATIC_HISTORY_BYTES}

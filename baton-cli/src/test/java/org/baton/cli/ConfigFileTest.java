@@ -53,7 +53,8 @@ class ConfigFileTest {
 
   @ParameterizedTest
   @CsvSource({"history-age, 7d, 168h", "history-age, PT168H, 168h", "send-buffer, 32Mi, 32MiB"})
-  void acceptsOtherSpellingsOfAValue(String key, String value, String plainValue) throws IOException {
+  void acceptsOtherSpellingsOfAValue(String key, String value, String plainValue)
+      throws IOException {
     assertThat(readSettings(VALID_CONFIG + key + " = '" + value + "'"))
         .isEqualTo(readSettings(VALID_CONFIG + key + " = '" + plainValue + "'"));
   }

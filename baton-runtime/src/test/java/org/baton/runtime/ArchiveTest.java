@@ -1,7 +1,5 @@
 package org.baton.runtime;
 
-import org.baton.api.Refusal;
-import java.nio.ByteBuffer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,7 @@ import static org.baton.runtime.LocalGroup.waitForView;
 import static org.baton.runtime.LocalGroup.waitUntil;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import org.baton.api.Member;
 import org.baton.api.MessageId;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
+import org.baton.api.Refusal;
 import org.baton.api.Resolution;
 import org.baton.api.Restart;
 import org.baton.api.Termination;

@@ -38,7 +38,8 @@ class FoundingSettingsTest {
   void joinerNeedsTheGroupsNumberOfArchivesOrNone() {
     Member founder = foundGroup(createBuilder("a").archiveMembers(3));
 
-    assertIsRefused(joinGroup(createBuilder("b", founder).archiveMembers(5)), "is 5, but the group has 3");
+    assertIsRefused(
+        joinGroup(createBuilder("b", founder).archiveMembers(5)), "is 5, but the group has 3");
     assertJoins(joinGroup(createBuilder("c", founder).archiveMembers(3)));
     assertJoins(joinGroup(createBuilder("d", founder)));
     assertThat(founder.getStatus().departures()).isEmpty();

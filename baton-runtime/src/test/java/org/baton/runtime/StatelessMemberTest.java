@@ -124,7 +124,8 @@ class StatelessMemberTest {
   private Member found(Application application) {
     members.add(
         BatonRuntime.foundTemporaryGroup(
-            createBuilder().dataDirectory(directory.resolve("founder")).archiveMembers(1).build(), application));
+            createBuilder().dataDirectory(directory.resolve("founder")).archiveMembers(1).build(),
+            application));
     return members.getLast();
   }
 

@@ -27,7 +27,7 @@ public final class Units {
             new Unit("m", Duration.ofMinutes(1).toNanos()),
             new Unit("min", Duration.ofMinutes(1).toNanos()),
             new Unit("h", Duration.ofHours(1).toNanos()),
- new Unit("d", Duration.ofDays(1).toNanos()));
+            new Unit("d", Duration.ofDays(1).toNanos()));
 
     @Override
     public Duration convert(String text) {
@@ -37,7 +37,8 @@ public final class Units {
       try {
         return Duration.ofNanos(Duration.parse(text).toNanos());
       } catch (DateTimeParseException | ArithmeticException e) {
-        throw new TypeConversionException("'" + text + "' is not an ISO 8601 duration below 292 years");
+        throw new TypeConversionException(
+            "'" + text + "' is not an ISO 8601 duration below 292 years");
       }
     }
   }

@@ -112,7 +112,10 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
   }
 
   private Optional<Long> findGroupId() {
-    return requireNonNull(epochStart).state().durability().map(durability -> durability.record().groupId());
+    return requireNonNull(epochStart)
+        .state()
+        .durability()
+        .map(durability -> durability.record().groupId());
   }
 
   private void answerJoiner(Peer joiner, AdmissionMessage.Apply apply, Membership current) {
@@ -124,8 +127,7 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
     if (apply.groupId().isPresent() && !apply.groupId().equals(findGroupId())) {
       channel.send(joiner, new AdmissionMessage.OtherGroup(apply.address()));
     } else if (conflict.isPresent()) {
-      String reason =
-          "refused by " + apply.address() + ": " + conflict.get();
+      String reason = "refused by " + apply.address() + ": " + conflict.get();
       channel.send(joiner, new AdmissionMessage.Refuse(false, reason));
     } else if (current
         .findNodeOf(joiner.id())

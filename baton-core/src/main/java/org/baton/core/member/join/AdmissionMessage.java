@@ -12,7 +12,12 @@ import org.baton.core.service.NodeChoice;
  */
 sealed interface AdmissionMessage {
   /** {@code groupId} is the group of the sender's data directory. */
-  record Apply(String address, boolean hasState, Optional<Long> groupId, NodeChoice choice, FoundingSettings settings)
+  record Apply(
+      String address,
+      boolean hasState,
+      Optional<Long> groupId,
+      NodeChoice choice,
+      FoundingSettings settings)
       implements AdmissionMessage {}
 
   /**

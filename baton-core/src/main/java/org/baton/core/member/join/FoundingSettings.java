@@ -14,7 +14,9 @@ public record FoundingSettings(int archiveMembers, List<ModuleSpec> modules) {
   public static FoundingSettings readFrom(MemberConfig config) {
     return new FoundingSettings(
         config.archiveMembers(),
-        config.modules().stream().filter(it -> !MemberConfig.DEFAULT_MODULES.contains(it)).toList());
+        config.modules().stream()
+            .filter(it -> !MemberConfig.DEFAULT_MODULES.contains(it))
+            .toList());
   }
 
   /** Returns the number of archive members, if it is not the default. */
@@ -22,7 +24,9 @@ public record FoundingSettings(int archiveMembers, List<ModuleSpec> modules) {
     return Optional.of(archiveMembers).filter(it -> it != MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS);
   }
 
-  /** Describes a setting that {@code state} lacks. After a swap, initial modules have no meaning. */
+  /**
+   * Describes a setting that {@code state} lacks. After a swap, initial modules have no meaning.
+   */
   public Optional<String> findConflict(GroupState state) {
     int archiveSize = state.durability().map(it -> it.archiveSize()).orElse(archiveMembers);
     if (findArchiveSize().orElse(archiveSize) != archiveSize) {
@@ -30,7 +34,9 @@ public record FoundingSettings(int archiveMembers, List<ModuleSpec> modules) {
           "archiveMembers (--archive-members) is %d, but the group has %s; remove the setting, which only a founding or a forced restart applies"
               .formatted(
                   archiveMembers,
-                  archiveSize == MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS ? "the default" : archiveSize));
+                  archiveSize == MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS
+                      ? "the default"
+                      : archiveSize));
     }
     return modules.stream()
         .filter(_ -> state.deployment().history().entries().isEmpty())

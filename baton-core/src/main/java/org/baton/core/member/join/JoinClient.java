@@ -137,7 +137,12 @@ public final class JoinClient {
   public void applyTo(Peer member) {
     channel.send(
         member,
-        new AdmissionMessage.Apply(member.address(), local.hasState(), groupId, node.getChoice(), FoundingSettings.readFrom(local.config())));
+        new AdmissionMessage.Apply(
+            member.address(),
+            local.hasState(),
+            groupId,
+            node.getChoice(),
+            FoundingSettings.readFrom(local.config())));
   }
 
   /** Ignores any admission from now on. */

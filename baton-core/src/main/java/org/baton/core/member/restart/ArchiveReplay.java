@@ -119,7 +119,8 @@ final class ArchiveReplay implements ReplayPort.Replay {
   }
 
   /** {@code fenced} is the highest record among the members that promised the generation. */
-  EpochStart createEpochStart(Peer founder, Restart restart, ViewRecord fenced, Optional<Integer> forcedArchiveSize) {
+  EpochStart createEpochStart(
+      Peer founder, Restart restart, ViewRecord fenced, Optional<Integer> forcedArchiveSize) {
     GroupState last = requireNonNull(lastState);
     List<Departure> departures = listDepartures(last, fenced, restart);
     ViewRecord record =

@@ -1,6 +1,5 @@
 package org.baton.core.member.restart;
 
-import org.baton.core.member.join.FoundingSettings;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,6 +13,7 @@ import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.api.Termination;
+import org.baton.core.member.join.FoundingSettings;
 import org.baton.core.member.join.JoinClient;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.member.service.OwnNode;
@@ -197,7 +197,10 @@ public final class Startup {
     FoundingSettings settings = FoundingSettings.readFrom(local.config());
     EpochStart start =
         replay.createEpochStart(
-            local.self(), restart, fenced, settings.findArchiveSize().filter(_ -> restart.forced()));
+            local.self(),
+            restart,
+            fenced,
+            settings.findArchiveSize().filter(_ -> restart.forced()));
     settings
         .findConflict(start.state())
         .map(conflict -> new Termination(Termination.Cause.FAILED, conflict))
