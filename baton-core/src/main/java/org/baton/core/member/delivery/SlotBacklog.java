@@ -190,7 +190,7 @@ public final class SlotBacklog implements CatchUpPort {
   }
 
   /** Tells whether the application needs slots that are yet to be fetched. */
-  synchronized boolean hasGap() {
+  public synchronized boolean hasGap() {
     return position != null && Math.max(position.slotIndex(), obtainedEnd.slotIndex()) < gapEndSlot;
   }
 

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.api.Termination;
+import org.baton.core.member.join.FoundingSettings;
 import org.baton.core.member.join.JoinClient;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.member.service.OwnNode;
@@ -193,7 +194,17 @@ public final class Startup {
       terminateToRejoin(reason);
       return;
     }
-    node.enter(replay.createEpochStart(local.self(), restart, fenced));
+    FoundingSettings settings = FoundingSettings.readFrom(local.config());
+    EpochStart start =
+        replay.createEpochStart(
+            local.self(),
+            restart,
+            fenced,
+            settings.findArchiveSize().filter(_ -> restart.forced()));
+    settings
+        .findConflict(start.state())
+        .map(conflict -> new Termination(Termination.Cause.FAILED, conflict))
+        .ifPresentOrElse(terminator, () -> node.enter(start));
   }
 
   /** Returns false, and terminates this member, if its application does not suit the group. */
