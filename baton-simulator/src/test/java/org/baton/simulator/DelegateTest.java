@@ -78,9 +78,14 @@ final class DelegateTest {
           assertThat(cluster.sumCounter("recoveries_opened")).isZero();
           assertThat(creator.getApplication().getView()).isEqualTo(view);
           assertThat(cluster.listActive())
-              .extracting(it -> it.getProcess().getRetainedBytes() - it.getStatus().counters().get("history_memory_bytes"))
-.containsOnly(0L);
- assertThat(cluster.getWorld()
+              .extracting(
+                  it ->
+                      it.getProcess().getRetainedBytes()
+                          - it.getStatus().counters().get("history_memory_bytes"))
+              .containsOnly(0L);
+          assertThat(
+                  cluster
+                      .getWorld()
                       .findNode(creator.getSelf().id())
                       .orElseThrow()
                       .countStoredBytes())

@@ -199,10 +199,12 @@ final class StackDriver implements Network.Receiver {
   }
 
   private void updateDetails() {
-boolean leaving = leaveRequested && sendQueue.isFullyAccepted();
+    boolean leaving = leaveRequested && sendQueue.isFullyAccepted();
     // After a shutdown no member serves the history.
     boolean isDrained =
-        lifecycle.isShuttingDown() && sendQueue.isFullyAccepted() && !deliveryQueue.getBacklog().hasGap();
+        lifecycle.isShuttingDown()
+            && sendQueue.isFullyAccepted()
+            && !deliveryQueue.getBacklog().hasGap();
     if (leaving && !consumer.hasEntered()) {
       // A joiner has nothing to hand over until it is admitted.
       lifecycle.depart(new Termination(Termination.Cause.LEFT, "it left"));

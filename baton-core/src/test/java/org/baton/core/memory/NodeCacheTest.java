@@ -42,7 +42,8 @@ class NodeCacheTest {
 
   @Test
   void refusesMoreThanHalfOfItsCapacity() {
-    assertThat(writer.tryWrite(List.of(ByteBuffer.allocate(NodeCache.CAPACITY_BYTES / 2 + 1)))).isNull();
+    assertThat(writer.tryWrite(List.of(ByteBuffer.allocate(NodeCache.CAPACITY_BYTES / 2 + 1))))
+        .isNull();
   }
 
   private ByteBuffer createPart(int byteCount) {
@@ -53,6 +54,8 @@ class NodeCacheTest {
 
   private Optional<ByteBuffer> readRange(NodeCache.Range range) {
     ByteBuf copy = Unpooled.buffer(range.byteCount());
-    return memory.openCache().tryRead(range, copy) ? Optional.of(copy.nioBuffer()) : Optional.empty();
+    return memory.openCache().tryRead(range, copy)
+        ? Optional.of(copy.nioBuffer())
+        : Optional.empty();
   }
 }

@@ -37,7 +37,7 @@ public final class Simulation {
           "archive_snapshots",
           "archive_failures",
           "stream_gaps",
- "history_messages_fetched",
+          "history_messages_fetched",
           "history_segments_copied");
 
   private final long seed;

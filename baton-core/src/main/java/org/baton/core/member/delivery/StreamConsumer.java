@@ -1,6 +1,5 @@
 package org.baton.core.member.delivery;
 
-import org.baton.core.system.Counters;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -19,6 +18,7 @@ import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Node;
 import org.baton.core.storage.record.LogEntry;
+import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
@@ -36,7 +36,7 @@ public final class StreamConsumer {
   private final Peer self;
   private final LongSupplier clock;
   private final DurableOutput output;
- private final Counters.Counter gapCount;
+  private final Counters.Counter gapCount;
   private final Consumer<Consumer<OwnNode.Events>> notifier;
   private final Consumer<Termination> terminator;
   private final Consumer<Termination> leaveHandler;
@@ -71,7 +71,7 @@ public final class StreamConsumer {
     this.self = local.self();
     this.clock = local.platform()::nanoTime;
     this.output = output;
- this.gapCount = local.counters().register("stream_gaps");
+    this.gapCount = local.counters().register("stream_gaps");
     this.notifier = notifier;
     this.terminator = terminator;
   }
@@ -236,7 +236,7 @@ public final class StreamConsumer {
         gap.position(),
         gate.getPosition());
     gapCount.increment();
- gate.addGap(gap);
+    gate.addGap(gap);
     notifier.accept(OwnNode.Events::onSkipped);
     if (gap.state().membership().contains(self)
         && gap.state().getEpoch() != requireNonNull(state).getEpoch()) {

@@ -1,6 +1,5 @@
 package org.baton.core.member.lifecycle;
 
-import org.baton.core.member.delivery.SlotBacklog;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +9,7 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.member.delivery.DeliveryQueue;
+import org.baton.core.member.delivery.SlotBacklog;
 import org.baton.core.member.send.GuardedFuture;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.send.SharedFuture;
@@ -177,11 +177,10 @@ public final class Lifecycle {
     requestTermination(cause);
   }
 
-
   /** Refuses new sends. From now on, the group ends this member without asking for a rejoin. */
   void beginShutdown() {
     sendQueue.close();
-    
+
     isShuttingDown = true;
   }
 
