@@ -21,6 +21,7 @@ import org.baton.cli.operator.HistoryCommand;
 import org.baton.cli.operator.MemberCommand;
 import org.baton.cli.operator.RollbackCommand;
 import org.baton.cli.operator.SendCommand;
+import org.baton.cli.operator.ShutdownCommand;
 import org.baton.cli.operator.SignJarsCommand;
 import org.baton.cli.operator.StackCommand;
 import org.baton.cli.operator.StatusCommand;
@@ -63,6 +64,7 @@ public final class BatonCommand {
           SendCommand.class,
           TailCommand.class,
           EvictCommand.class,
+          ShutdownCommand.class,
           ArchiveCommand.class,
           CredentialsCommand.class,
           AuthorizeFoundingCommand.class,

@@ -37,6 +37,7 @@ public final class Simulation {
           "snapshot_donors_replaced",
           "archive_snapshots",
           "archive_failures",
+          "stream_gaps",
           "history_messages_fetched",
           "history_segments_copied");
 

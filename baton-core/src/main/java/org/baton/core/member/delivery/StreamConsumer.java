@@ -18,6 +18,7 @@ import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Node;
 import org.baton.core.storage.record.LogEntry;
+import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
@@ -35,6 +36,7 @@ public final class StreamConsumer {
   private final Peer self;
   private final LongSupplier clock;
   private final DurableOutput output;
+  private final Counters.Counter gapCount;
   private final Consumer<Consumer<OwnNode.Events>> notifier;
   private final Consumer<Termination> terminator;
   private final Consumer<Termination> leaveHandler;
@@ -69,6 +71,7 @@ public final class StreamConsumer {
     this.self = local.self();
     this.clock = local.platform()::nanoTime;
     this.output = output;
+    this.gapCount = local.counters().register("stream_gaps");
     this.notifier = notifier;
     this.terminator = terminator;
   }
@@ -232,6 +235,7 @@ public final class StreamConsumer {
         self,
         gap.position(),
         gate.getPosition());
+    gapCount.increment();
     gate.addGap(gap);
     notifier.accept(OwnNode.Events::onSkipped);
     if (gap.state().membership().contains(self)

@@ -34,6 +34,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   private final ViewPlanner planner;
   private final OrderingSuspension suspension;
   private final Departures departures;
+  private final ShutdownCoordinator shutdown;
   private final LeaderTask leaderTask;
   private long checkpointPeriodIndex = -1;
 
@@ -48,6 +49,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
     this.planner = new ViewPlanner(context, local, joiners, operatorEviction, stableSlots);
     this.suspension = new OrderingSuspension(context);
     this.departures = new Departures(context);
+    this.shutdown = new ShutdownCoordinator(context);
     this.leaderTask = new LeaderTask(context, this::submitCommands);
 
     context.subscribe(Group.SERVICE, this);
@@ -104,7 +106,8 @@ public final class ViewModule implements ProtocolModule, Group.Events {
  ownMembers.getDelegateReport().details().settledEpoch(),
               !liveness.listSilentNodes().isEmpty()));
     }
-    planner.changeView(state, roster);
+shutdown.stopIfDrained(state);
+ planner.changeView(state, roster);
 
   }
 }
