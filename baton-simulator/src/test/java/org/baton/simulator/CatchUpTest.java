@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.listArchiving;
 import static org.baton.simulator.RestartScripts.listOnArchiveHosts;
@@ -22,6 +21,7 @@ import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members whose backlog is several times {@code retentionBytes}. The load is 1 MB/s. */
@@ -108,7 +108,8 @@ class CatchUpTest {
   /** Beyond the tail, the laggard skips ahead. It votes, although nobody can serve its gap. */
   @ParameterizedTest(name = "{0} per host, within the tail {1}")
   @CsvSource({"1, true", "2, true", "1, false", "2, false"})
-  void laggingNodeCompletesTheMajorityAfterAllArchivesCrash(int membersPerHost, boolean isWithinTail) {
+  void laggingNodeCompletesTheMajorityAfterAllArchivesCrash(
+      int membersPerHost, boolean isWithinTail) {
     RestartScripts.runScript(
         RestartScripts.createSettings(8 * membersPerHost)
             .withHostCount(8)
@@ -139,7 +140,9 @@ class CatchUpTest {
                   .toList();
           awaitCondition(
               cluster,
-              () -> observers.stream().allMatch(it -> it.getApplication().getLastIndex() > orderedIndex + 500),
+              () ->
+                  observers.stream()
+                      .allMatch(it -> it.getApplication().getLastIndex() > orderedIndex + 500),
               TIMEOUT);
         });
   }

@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.core.platform.Network;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
+import org.baton.core.platform.Network;
 import org.baton.core.storage.record.MemberRecord;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -61,13 +61,20 @@ final class DepartureTest {
         cluster -> {
           SimulatedMember leaver = leaveWithoutInboundFrames(cluster, Duration.ofSeconds(4));
           SimulatedNetwork network = cluster.getWorld().getNetwork();
-          network.setInterceptor(it -> it.priority() == Network.Priority.BULK && it.destination().equals(leaver.getSelf()) ? Scripts.dropFrame(it) : it);
+          network.setInterceptor(
+              it ->
+                  it.priority() == Network.Priority.BULK
+                          && it.destination().equals(leaver.getSelf())
+                      ? Scripts.dropFrame(it)
+                      : it);
           cluster.runFor(Duration.ofSeconds(4));
           Termination termination = awaitTermination(cluster, leaver);
 
           network.setInterceptor(it -> it);
 
-          assertThat(termination.cause()).isEqualTo(Termination.Cause.EVICTED); assertThat(termination.detail()) .endsWith("after index " + leaver.getApplication().getLastIndex());
+          assertThat(termination.cause()).isEqualTo(Termination.Cause.EVICTED);
+          assertThat(termination.detail())
+              .endsWith("after index " + leaver.getApplication().getLastIndex());
           assertThat(termination.shouldRejoin()).isFalse();
         });
   }

@@ -1,17 +1,17 @@
 package org.baton.simulator;
 
-import org.baton.simulator.cluster.Simulation;
-import org.baton.simulator.cluster.Outcome;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.baton.api.Termination;
 import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,8 +63,10 @@ class LaggingNodeTest {
 
   @Test
   void laggingNodeStaysBesideAMajorityOfJoiners() {
- Scripts.assertPasses(3, cluster -> {
- cluster.forbidEvictions();
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          cluster.forbidEvictions();
           SimulatedMember laggard = cluster.listCoordinators().getLast();
           delayBlocks(cluster, laggard);
 
@@ -81,8 +83,10 @@ class LaggingNodeTest {
 
   @Test
   void laggingNodeStaysWhenOneOfItsTwoSourcesLeaves() {
- Scripts.assertPasses(3, cluster -> {
- cluster.forbidEvictions();
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          cluster.forbidEvictions();
           SimulatedMember laggard = cluster.listCoordinators().getLast();
           SimulatedMember source = cluster.listCoordinators().get(1);
           delayBlocks(cluster, laggard);
@@ -90,7 +94,8 @@ class LaggingNodeTest {
               cluster, cluster.getFaults().join()::isActive, Duration.ofSeconds(5));
 
           excuseLateViews(cluster, laggard);
- cluster.getFaults().leave(source); cluster.runFor(Duration.ofSeconds(2));
+          cluster.getFaults().leave(source);
+          cluster.runFor(Duration.ofSeconds(2));
 
           assertThat(source.isRunning()).isFalse();
           endDelay(cluster, laggard);
@@ -102,7 +107,8 @@ class LaggingNodeTest {
   @CsvSource({"false, 2", "true, 2", "true, 300"})
   void minorityMayCrashRightAfterTheEvictionOfASource(boolean hasArchive, int roundTripMillis) {
     ClusterSettings settings = ClusterSettings.of(4);
-    Consumer<Cluster> script = cluster -> {
+    Consumer<Cluster> script =
+        cluster -> {
           List<SimulatedMember> sources = cluster.listCoordinators();
           SimulatedMember laggard = Scripts.listOrdinary(cluster).getFirst();
           useSingleSender(cluster);
@@ -135,13 +141,19 @@ class LaggingNodeTest {
     Outcome outcome =
         new Simulation(
                 1,
-                hasArchive ? settings.withArchive(new ClusterSettings.Archive(7, 8 << 20)) : settings,
+                hasArchive
+                    ? settings.withArchive(new ClusterSettings.Archive(7, 8 << 20))
+                    : settings,
                 null)
             .run(Scripts.addLoad(script));
 
-    // Without an archive, nobody has the laggard's gap. It votes, but delivers no view until its eviction.
+    // Without an archive, nobody has the laggard's gap. It votes, but delivers no view until its
+    // eviction.
     assertThat(outcome.violations())
-        .allMatch(it -> !hasArchive && it.detail().matches(".*; member 3#\\w+ installed a view without it: never"));
+        .allMatch(
+            it ->
+                !hasArchive
+                    && it.detail().matches(".*; member 3#\\w+ installed a view without it: never"));
     assertThat(outcome.totals().get("runs", "converged")).isEqualTo(1);
   }
 
@@ -168,8 +180,10 @@ class LaggingNodeTest {
 
   @Test
   void lastSourceOfALaggingNodeLeavesOnceThatHasCaughtUp() {
- Scripts.assertPasses(3, cluster -> {
- cluster.forbidEvictions();
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          cluster.forbidEvictions();
           List<SimulatedMember> members = cluster.listCoordinators();
           SimulatedMember laggard = members.getLast();
           useSingleSender(cluster);
@@ -178,7 +192,7 @@ class LaggingNodeTest {
           Scripts.awaitCondition(cluster, joiner::isActive, Duration.ofSeconds(5));
 
           excuseLateViews(cluster, laggard);
- members.subList(0, 2).forEach(cluster.getFaults()::leave);
+          members.subList(0, 2).forEach(cluster.getFaults()::leave);
           cluster.runFor(Duration.ofSeconds(2));
 
           assertThat(members.subList(0, 2)).filteredOn(SimulatedMember::isRunning).hasSize(1);
@@ -409,7 +423,9 @@ class LaggingNodeTest {
     }
   }
 
-  /** The checker knows of no delayed blocks, but lets a slow member get a view after its backlog. */
+  /**
+   * The checker knows of no delayed blocks, but lets a slow member get a view after its backlog.
+   */
   private static void excuseLateViews(Cluster cluster, SimulatedMember laggard) {
     cluster.getFaults().slowConsumer(laggard, Duration.ofNanos(1000), Duration.ofSeconds(20));
   }

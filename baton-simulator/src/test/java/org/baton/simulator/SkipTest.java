@@ -1,20 +1,17 @@
 package org.baton.simulator;
 
-import java.util.concurrent.atomic.AtomicLong;
-import org.baton.simulator.platform.SimulatedNetwork;
-import java.util.SplittableRandom;
-import org.baton.api.SwapRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.baton.api.Member;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.core.platform.Network;
 import org.baton.core.system.ChannelIds;
@@ -23,6 +20,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.Frame;
+import org.baton.simulator.platform.SimulatedNetwork;
 import org.baton.spi.service.Transport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,11 +68,12 @@ class SkipTest {
               cluster.await(
                   Scripts.getLeader(cluster)
                       .swap(
-                          cluster.createSwap(
-                              SwapRequest.Mode.SWAP, List.of(getTimestampOrder()))));
+                          cluster.createSwap(SwapRequest.Mode.SWAP, List.of(getTimestampOrder()))));
           for (int count = 0; count < 3; count++) {
-            cluster.getFaults().pause(findDelegate(cluster, laggard), Duration.ofMillis(300 << count / 2));
- cluster.runFor(Duration.ofMillis(1000));
+            cluster
+                .getFaults()
+                .pause(findDelegate(cluster, laggard), Duration.ofMillis(300 << count / 2));
+            cluster.runFor(Duration.ofMillis(1000));
           }
           awaitCondition(cluster, joiner::isActive, TIMEOUT);
 
@@ -169,11 +168,16 @@ class SkipTest {
             sender.send(payload);
           }
 
-          awaitCondition(cluster, () -> cluster.sumCounter("node_skips") > earlierSkipCount.get(), Duration.ofSeconds(2));
-});
+          awaitCondition(
+              cluster,
+              () -> cluster.sumCounter("node_skips") > earlierSkipCount.get(),
+              Duration.ofSeconds(2));
+        });
   }
 
-  /** Afterwards, every member must catch up without an eviction, and some node must have skipped. */
+  /**
+   * Afterwards, every member must catch up without an eviction, and some node must have skipped.
+   */
   private static void runScript(ClusterSettings settings, Consumer<Cluster> script) {
     var outcome =
         Scripts.assertPasses(
@@ -189,8 +193,10 @@ class SkipTest {
     assertThat(outcome.totals().get("protocol", "node_skips")).isPositive();
   }
 
-  private static ClusterSettings createSettings(int hostCount, int membersPerHost, boolean hasArchive) {
-    ClusterSettings settings = ClusterSettings.of(hostCount * membersPerHost).withHostCount(hostCount);
+  private static ClusterSettings createSettings(
+      int hostCount, int membersPerHost, boolean hasArchive) {
+    ClusterSettings settings =
+        ClusterSettings.of(hostCount * membersPerHost).withHostCount(hostCount);
     return hasArchive ? settings.withArchive(new ClusterSettings.Archive(3, 64 << 20)) : settings;
   }
 
@@ -230,6 +236,8 @@ class SkipTest {
 
   private static SimulatedMember findDelegate(Cluster cluster, SimulatedMember member) {
     return listOnHostOf(cluster, member).stream()
-        .filter(cluster.listDelegates()::contains) .findFirst() .orElse(member);
+        .filter(cluster.listDelegates()::contains)
+        .findFirst()
+        .orElse(member);
   }
 }

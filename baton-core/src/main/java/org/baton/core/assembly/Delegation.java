@@ -94,7 +94,7 @@ final class Delegation {
 
   /** Returns 0 unless this member is the delegate. */
   long getSettledEpoch() {
- return findNode().map(NodeStack::getSettledEpoch).orElse(0L);
+    return findNode().map(NodeStack::getSettledEpoch).orElse(0L);
   }
 
   /** Runs one turn of the node side. Its frames and records leave only after its commit. */

@@ -1,7 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.node.skip.SkipModule;
-import org.baton.core.node.skip.ReplicatedModules;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +20,8 @@ import org.baton.core.node.liveness.LivenessModule;
 import org.baton.core.node.log.ReplicatedLog;
 import org.baton.core.node.order.EndorserModule;
 import org.baton.core.node.relay.RelayModule;
+import org.baton.core.node.skip.ReplicatedModules;
+import org.baton.core.node.skip.SkipModule;
 import org.baton.core.node.stream.NodeLog;
 import org.baton.core.node.stream.NodeMembersModule;
 import org.baton.core.node.stream.StreamPublisher;
@@ -137,7 +137,7 @@ public final class NodeStack {
     stack.install(
         FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));
     recovery = new TakeoverLog(log, snapshots, liveness);
-store.setBlockLog(log);
+    store.setBlockLog(log);
     services.abandonWhen(this::isDeposed);
     services.start();
   }
@@ -151,11 +151,11 @@ store.setBlockLog(log);
   public void recover() {
     log.beginTurn(store);
     recovery.restoreModules(self, network.getAllocator());
-resumeLog();
- if (!isDeposed()) {
- log.getMemory().signalDelegate();
-}
-}
+    resumeLog();
+    if (!isDeposed()) {
+      log.getMemory().signalDelegate();
+    }
+  }
 
   /** Runs the stack until it is idle, and returns the records that the next commit publishes. */
   public List<StreamRecord> runOnce() {
@@ -168,7 +168,7 @@ resumeLog();
       members.pollFollowers(outbox::addRun);
     }
     stack.runOnce();
-if (!isDeposed() && snapshots.trySkipAhead()) {
+    if (!isDeposed() && snapshots.trySkipAhead()) {
       resumeLog();
     }
     if (isDeposed()) {
@@ -180,7 +180,7 @@ if (!isDeposed() && snapshots.trySkipAhead()) {
       stream.publish(snapshots.describeGap());
     }
     network.publishChangedLinks(stream);
-    
+
     List<StreamRecord> records = stream.takeRecords();
     log.endStream(store);
     if (log.isEnabled() && hasEntered) {
@@ -198,9 +198,9 @@ if (!isDeposed() && snapshots.trySkipAhead()) {
   private void resumeLog() {
     stack.getServices().runPending();
     if (!isDeposed()) {
-replicatedLog.resume();
- stack.getServices().runPending();
-}
+      replicatedLog.resume();
+      stack.getServices().runPending();
+    }
   }
 
   /** A deposed delegate abandons its turn, whose commit would fail. */
@@ -261,7 +261,7 @@ replicatedLog.resume();
   }
 
   public long getSettledEpoch() {
- return delivery.getSettledEpoch();
+    return delivery.getSettledEpoch();
   }
 
   public Lanes.Statistics getBlockStatistics() {

@@ -45,7 +45,9 @@ public interface Platform {
     return Long.MAX_VALUE;
   }
 
-  /** Returns the size of the stable blocks that a delegate retains for the repairs of other nodes. */
+  /**
+   * Returns the size of the stable blocks that a delegate retains for the repairs of other nodes.
+   */
   default long getRepairTailBytes() {
     // The limit of the heap is also the default limit of direct memory.
     return Math.min(64 << 20, getMaxHeapBytes() / 8);

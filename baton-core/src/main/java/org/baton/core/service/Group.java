@@ -63,7 +63,10 @@ public interface Group {
 
     default void onCheckpoint(Command.Checkpoint checkpoint) {}
 
-    /** This node has skipped slots, for which there is no {@link #onExecuted}. Follows {@link #onState}. */
+    /**
+     * This node has skipped slots, for which there is no {@link #onExecuted}. Follows {@link
+     * #onState}.
+     */
     default void onSkipped() {}
 
     /** A view change dropped runs of this node's members that were cut, but not yet deliverable. */

@@ -32,8 +32,8 @@ public record MemberReport(
   /**
    * The part that changes rarely. The node is told of each change at once.
    *
-   * @param settledEpoch on the leader's delegate, the lowest epoch of any node that has left and still
-   *     answers, or its own epoch; otherwise 0
+   * @param settledEpoch on the leader's delegate, the lowest epoch of any node that has left and
+   *     still answers, or its own epoch; otherwise 0
    * @param entryEpoch the epoch that admitted the member
    * @param isDrained the group is shutting down, all of the member's sends are accepted, and it
    *     needs no archive to deliver its backlog
@@ -44,7 +44,8 @@ public record MemberReport(
       DiskStatus disk,
       Optional<SwapPreparation> swap,
       long settledEpoch,
-long entryEpoch, boolean isDrained) {
+      long entryEpoch,
+      boolean isDrained) {
     public static final Details INITIAL =
         new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0, false);
   }

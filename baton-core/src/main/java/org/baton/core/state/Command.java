@@ -36,7 +36,8 @@ public sealed interface Command {
    * @param settledEpoch every node that left before this epoch has terminated, or fallen silent
    * @param expectsEviction a node is silent to the leader
    */
-  record Checkpoint(long stableSlot, long settledEpoch, boolean expectsEviction) implements Command {
+  record Checkpoint(long stableSlot, long settledEpoch, boolean expectsEviction)
+      implements Command {
 
     @Override
     public boolean repeats(Command other) {

@@ -33,10 +33,10 @@ public record OverloadSettings(
   private static final CountRange MEMBER_COUNTS = new CountRange(6, 60);
 
   /** The simulated disks are on the heap. This covers a lag of several seconds. */
- private static final long HISTORY_BYTES = 256 << 20;
+  private static final long HISTORY_BYTES = 256 << 20;
 
- /** Below the default, because simulated disks are on the heap. */
- private static final long SNAPSHOT_INTERVAL_BYTES = 8 << 20;
+  /** Below the default, because simulated disks are on the heap. */
+  private static final long SNAPSHOT_INTERVAL_BYTES = 8 << 20;
 
   /**
    * Returns the settings that {@code seed} stands for.
@@ -144,7 +144,7 @@ public record OverloadSettings(
 
   ClusterSettings createClusterSettings() {
     ClusterSettings settings = ClusterSettings.of(memberCount).withHostCount(hosts.size());
-    
+
     return hasArchive
         ? settings
             .withBuffers(settings.sendBufferBytes(), 4 * settings.retentionBytes())

@@ -1,6 +1,5 @@
 package org.baton.simulator.schedule;
 
-import org.baton.simulator.platform.SeededRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -14,6 +13,7 @@ import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.PersistentFaultCheck;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.platform.NetworkConditions;
+import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.Trace;
 import org.baton.simulator.platform.World;
 import org.baton.spi.ModuleFactory;
@@ -43,7 +43,9 @@ public final class RandomRun {
         .run(
             cluster -> {
               if (seed % 2 != 0) {
-                cluster.getWorld().setMaxRepairTailBytes(new SeededRandom(seed).choose(SMALL_TAIL_BYTES));
+                cluster
+                    .getWorld()
+                    .setMaxRepairTailBytes(new SeededRandom(seed).choose(SMALL_TAIL_BYTES));
               }
               AnswerPoller poller = new AnswerPoller(cluster);
               poller.start();

@@ -2,7 +2,6 @@ package org.baton.simulator.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 

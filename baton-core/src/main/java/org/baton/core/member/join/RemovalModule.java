@@ -45,8 +45,10 @@ import org.jspecify.annotations.Nullable;
  * Connects removed nodes with the group. It is on the member side, so it survives takeovers, and
  * reaches whichever member listens at an address.
  *
- * <p>The leader's delegate polls each node that has left until it has terminated, because a member that has its last slots stays for that long. It also polls evicted members, which may know no current
- * one. A delegate without a majority asks the addresses that it knows whether its node was removed.
+ * <p>The leader's delegate polls each node that has left until it has terminated, because a member
+ * that has its last slots stays for that long. It also polls evicted members, which may know no
+ * current one. A delegate without a majority asks the addresses that it knows whether its node was
+ * removed.
  */
 public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
@@ -88,7 +90,9 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   private boolean isRemoved;
   private boolean hasLeft;
 
-  /** {@code settledEpoch} supplies 0 on a follower. {@code onPolled} gets the source of each poll. */
+  /**
+   * {@code settledEpoch} supplies 0 on a follower. {@code onPolled} gets the source of each poll.
+   */
   public RemovalModule(
       ModuleContext context,
       LocalMember local,
@@ -125,12 +129,10 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
     epochBoundarySlot = start.slotIndex();
     epochStartNanos = clock.getNanos();
     if (state != null) {
-      leavingNodes.addRemovedNodes(
-          state.membership(), start.state().membership(), epochStartNanos);
+      leavingNodes.addRemovedNodes(state.membership(), start.state().membership(), epochStartNanos);
     } else if (start.state().membership().learners().contains(self)) {
       entryEpoch = start.state().getEpoch();
-      leavingNodes.addEarlierLeavers(
-          start.state().membership(), epochStartNanos);
+      leavingNodes.addEarlierLeavers(start.state().membership(), epochStartNanos);
     }
     searchTimer.scheduleIfIdle(TIMING.toleratedPauseNanos());
   }

@@ -122,7 +122,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
             (source, cut) -> demand(cut, source.id()));
     this.announcer = new LaneAnnouncer(context, self.id(), announcements, writer.getPacer());
     this.repair = new BlockRepair(context, this::onRepairRequest, this::pollFrameInTransit);
-    this.tail = new RepairTail(() -> Math.min(local.platform().getRepairTailBytes(), local.config().retentionBytes() / 8));
+    this.tail =
+        new RepairTail(
+            () ->
+                Math.min(
+                    local.platform().getRepairTailBytes(), local.config().retentionBytes() / 8));
     this.transit = new TransitTracker(context, channel);
     this.links = context.require(Links.SERVICE);
     this.retryTimer = new Timer(context, this::retryRefusedBlocks);
@@ -425,8 +429,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   /**
-   * Counts the blocks up to {@code lanePositions} as ordered, whether or not they have arrived. Then
-   * stores {@code blocks}, and continues this node's lane after them.
+   * Counts the blocks up to {@code lanePositions} as ordered, whether or not they have arrived.
+   * Then stores {@code blocks}, and continues this node's lane after them.
    */
   public void restore(Roster roster, Map<Long, Long> lanePositions, List<Block> blocks) {
     enterEpoch(roster, lanePositions);

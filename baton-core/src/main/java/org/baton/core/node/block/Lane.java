@@ -1,14 +1,14 @@
 package org.baton.core.node.block;
 
-import org.baton.spi.service.BlockId;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.baton.core.block.Block;
 import org.baton.core.node.repair.RepairableLane;
 import org.baton.core.node.repair.SentCopies;
+import org.baton.spi.service.BlockId;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,13 @@
 package org.baton.core.node.block;
 
-import java.util.function.LongSupplier;
 import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.LongSupplier;
+import org.baton.core.block.Block;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.spi.service.BlockId;
 import org.jspecify.annotations.Nullable;
-import org.baton.core.block.Block;
-import java.util.SequencedMap;
+
 /**
  * The newest stable blocks, which only repairs need. They are in the delegate's own memory, and
  * their size is the same whether or not another node lags.
@@ -47,7 +48,8 @@ public final class RepairTail {
   /** Removes the oldest slots, of those up to {@code stableSlot}, until the others fit. */
   public void trim(long stableSlot) {
     while (startSlot < stableSlot
-        && blockBytes + (stableSlot - startSlot) * HEAP_WEIGHT * ExecutedSlot.HEAP_BYTES > maxBytes.getAsLong()) {
+        && blockBytes + (stableSlot - startSlot) * HEAP_WEIGHT * ExecutedSlot.HEAP_BYTES
+            > maxBytes.getAsLong()) {
       releaseBlocks(++startSlot);
       isFull = true;
     }

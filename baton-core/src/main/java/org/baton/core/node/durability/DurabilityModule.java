@@ -56,13 +56,13 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
 
   /** Called before the {@link Group} notifies of {@code savedState}. */
   public void restore(SavedDurability saved, GroupState savedState) {
-    
+
     position = saved.position();
     archivedPosition = saved.archivedPosition();
     heldSlots.clear();
     heldSlots.addAll(saved.heldSlots());
     reports.restore(saved.reports());
- applyState(savedState);
+    applyState(savedState);
     durableEpoch = saved.durableEpoch();
     events.onEpochDurable(durableEpoch);
   }
@@ -112,10 +112,10 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
 
   @Override
   public void onState(GroupState newState, Roster roster) {
- applyState(newState);
-}
+    applyState(newState);
+  }
 
- private void applyState(GroupState newState) {
+  private void applyState(GroupState newState) {
     state = newState;
     durability = newState.durability().orElse(null);
     if (durability != null) {

@@ -199,10 +199,10 @@ final class DeliveryFilter {
   }
 
   void setOrderedIndex(long index) {
- orderedIndex = index;
- }
+    orderedIndex = index;
+  }
 
- long getLastSequence(long senderId) {
+  long getLastSequence(long senderId) {
     Sender sender = senders.get(senderId);
     return sender == null ? 0 : sender.lastSequence;
   }

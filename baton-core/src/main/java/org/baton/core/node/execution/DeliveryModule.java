@@ -1,9 +1,5 @@
 package org.baton.core.node.execution;
 
-import org.baton.core.state.ArchivePosition;
-import org.baton.core.stack.TurnBudget;
-import org.baton.spi.service.Timer;
-import org.baton.spi.service.Round;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -32,7 +28,7 @@ import org.baton.core.slot.Position;
 import org.baton.core.slot.RunSequence;
 import org.baton.core.slot.Slot;
 import org.baton.core.slot.SlotEvent;
-import org.baton.core.state.ArchivePosition;
+import org.baton.core.stack.TurnBudget;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
@@ -45,6 +41,8 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.BlockId;
 import org.baton.spi.service.Cut;
+import org.baton.spi.service.Round;
+import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -77,7 +75,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private Round executedRound = Round.firstOf(0);
   private long executedSlot;
   private long stableSlot;
- private long settledEpoch;
+  private long settledEpoch;
   private boolean isMemoryLimited;
 
   /** The state that has removed this node. */
@@ -162,10 +160,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   public SavedState saveState() {
     Current saved = requireNonNull(current);
     return new SavedState(
-        saved.epochStart(),
-        saved.state(),
-        restartNotice,
-        Optional.ofNullable(finalState));
+        saved.epochStart(), saved.state(), restartNotice, Optional.ofNullable(finalState));
   }
 
   /** Returns the highest {@link Command.Checkpoint#settledEpoch}. */
@@ -176,7 +171,10 @@ public final class DeliveryModule implements ProtocolModule, Group {
   public SavedExecution saveExecution() {
     List<Peer> voters = requireNonNull(current).state().membership().voters();
     return new SavedExecution(
-        new Position(executedRound, executedSlot), settledEpoch, new HashMap<>(lanePositions), filter.save(voters));
+        new Position(executedRound, executedSlot),
+        settledEpoch,
+        new HashMap<>(lanePositions),
+        filter.save(voters));
   }
 
   /**
@@ -189,10 +187,10 @@ public final class DeliveryModule implements ProtocolModule, Group {
     executedSlot = execution.position().index();
     executedRound = execution.position().round();
     settledEpoch = execution.settledEpoch();
- resolvedBlocks.clear();
+    resolvedBlocks.clear();
     lanePositions.clear();
     lanePositions.putAll(execution.lanePositions());
-    
+
     restartNotice = saved.restartNotice();
     finalState = saved.finalState().orElse(null);
     filter.restore(execution.filter(), saved.state().membership().voters(), lanes::getBlock);
@@ -350,9 +348,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private List<SlotEvent> applyCommands(Slot slot, Current before) {
     for (Command command : slot.commands()) {
       if (command instanceof Command.Checkpoint checkpoint) {
-        
+
         settledEpoch = Math.max(settledEpoch, checkpoint.settledEpoch());
- events.onCheckpoint(checkpoint);
+        events.onCheckpoint(checkpoint);
       }
     }
     Transition transition =

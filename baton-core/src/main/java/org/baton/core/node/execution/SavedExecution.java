@@ -1,8 +1,8 @@
 package org.baton.core.node.execution;
 
-import org.baton.core.slot.Position;
 import java.util.List;
 import java.util.Map;
+import org.baton.core.slot.Position;
 import org.baton.spi.service.BlockId;
 
 /**

@@ -10,7 +10,6 @@ import org.baton.core.state.GroupState;
  * @param finalState the state that has removed the node
  */
 public record SavedState(
-    
     EpochStart epochStart,
     GroupState state,
     Optional<EpochStart.RestartNotice> restartNotice,

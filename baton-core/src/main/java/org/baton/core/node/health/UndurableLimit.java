@@ -67,7 +67,7 @@ public final class UndurableLimit implements Group.Events {
       boolean isStalled = group.getExecutedSlot() - durableSlot > MAX_UNDURABLE_SLOT_COUNT;
       byteCount = isStalled ? 0 : byteCount - group.countExcessHeldBytes();
     }
-    
+
     log.limitOrdering(LIMIT_ID, durableSlot, byteCount);
   }
 

@@ -1,9 +1,9 @@
 package org.baton.core.node.log;
 
-import org.baton.core.slot.EpochStart;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.service.Lanes;
+import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.Position;
 import org.baton.core.slot.RunSequence;
 import org.baton.core.slot.Slot;

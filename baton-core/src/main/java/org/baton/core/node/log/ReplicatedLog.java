@@ -1,8 +1,5 @@
 package org.baton.core.node.log;
 
-import org.baton.core.stack.TurnBudget;
-import org.baton.spi.service.Timer;
-import org.baton.core.slot.EpochStart;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -19,8 +16,10 @@ import org.baton.core.service.NodeMembers;
 import org.baton.core.service.NodeRequest;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.slot.EndorsedRuns;
+import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.Position;
 import org.baton.core.slot.Slot;
+import org.baton.core.stack.TurnBudget;
 import org.baton.core.state.Command;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
@@ -33,6 +32,7 @@ import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
+import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link Replica} to the endorser, to the other members and to execution. */

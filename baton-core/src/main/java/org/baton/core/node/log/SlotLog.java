@@ -189,7 +189,10 @@ final class SlotLog {
     cutPositions.clear();
   }
 
-  /** Keeps the executed slots up to {@code index} only for repairs, and only after {@code tailIndex}. */
+  /**
+   * Keeps the executed slots up to {@code index} only for repairs, and only after {@code
+   * tailIndex}.
+   */
   void release(long index, long tailIndex) {
     releasedIndex = index;
     while (base.index() < tailIndex) {
@@ -199,8 +202,8 @@ final class SlotLog {
   }
 
   /**
-   * Forgets the slots up to the decided slot {@code target}. Keeps the later ones if they follow it,
-   * because this member may have voted for them.
+   * Forgets the slots up to the decided slot {@code target}. Keeps the later ones if they follow
+   * it, because this member may have voted for them.
    */
   void skipTo(Position target) {
     if (contains(target)) {

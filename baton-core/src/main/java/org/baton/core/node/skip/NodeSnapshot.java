@@ -1,17 +1,18 @@
 package org.baton.core.node.skip;
 
-import org.baton.core.state.ArchivePosition;
-import org.baton.core.service.StreamRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.baton.api.Peer;
 import java.util.Map;
+import org.baton.api.Peer;
 import org.baton.core.node.durability.SavedDurability;
-import org.baton.core.node.execution.SavedState;
 import org.baton.core.node.execution.SavedExecution;
+import org.baton.core.node.execution.SavedState;
+import org.baton.core.service.StreamRecord;
+import org.baton.core.state.ArchivePosition;
+
 /**
- * The result of executing the log up to a slot. Any node can continue from it, given the blocks that
- * {@code results} lists as open.
+ * The result of executing the log up to a slot. Any node can continue from it, given the blocks
+ * that {@code results} lists as open.
  */
 public record NodeSnapshot(SavedState state, Results results) {
   /** The part that changes with each slot. */
@@ -33,7 +34,8 @@ public record NodeSnapshot(SavedState state, Results results) {
         new ArchivePosition(getSlotIndex(), filter.orderedIndex()),
         results.durability().getLastArchivedSlot(),
         state.epochStart(),
-        state.finalState().orElse(state.state()), sequences,
+        state.finalState().orElse(state.state()),
+        sequences,
         state.restartNotice());
   }
 }

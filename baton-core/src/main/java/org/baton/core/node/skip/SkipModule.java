@@ -1,32 +1,33 @@
 package org.baton.core.node.skip;
 
-import org.baton.core.slot.Position;
-import org.baton.core.service.NodeRequest;
-import org.baton.core.service.NodeMembers;
-import org.baton.core.state.Removal;
-import org.baton.core.service.StreamRecord;
-import org.baton.core.text.PlainTextLogger;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.List;
-import org.baton.spi.service.Clock;
-import org.baton.core.service.PeerLiveness;
-import org.baton.spi.Roster;
-import org.baton.core.state.Command;
-import org.baton.core.service.Group;
-import org.baton.spi.ProtocolModule;
-import java.nio.ByteBuffer;
-import org.baton.core.state.GroupState;
-import org.baton.core.system.LocalMember;
-import org.baton.core.service.NodeStream;
-import org.baton.core.system.Counters;
-import org.slf4j.Logger;
-import org.baton.core.block.Block;
-import java.util.ArrayList;
-import org.baton.api.Peer;
-import org.baton.spi.ModuleContext;
-import org.baton.core.timing.TimingConfig;
-import org.baton.core.node.block.RepairTail;
 import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.baton.api.Peer;
+import org.baton.core.block.Block;
+import org.baton.core.node.block.RepairTail;
+import org.baton.core.service.Group;
+import org.baton.core.service.NodeMembers;
+import org.baton.core.service.NodeRequest;
+import org.baton.core.service.NodeStream;
+import org.baton.core.service.PeerLiveness;
+import org.baton.core.service.StreamRecord;
+import org.baton.core.slot.Position;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Removal;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.TimingConfig;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
+import org.slf4j.Logger;
+
 /**
  * Keeps a snapshot of this node at a stable slot, and releases everything before it to the {@link
  * RepairTail}. A node that has fallen out of the others' tails continues at one of their snapshots,
@@ -49,7 +50,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   private final Clock clock;
   private final ByteBufAllocator allocator;
   private final NodeStream stream;
- private final NodeMembers members;
+  private final NodeMembers members;
   private final ReplicatedModules modules;
   private final SnapshotTransfer transfer;
   private final long maxUnstableBytes;
@@ -62,7 +63,9 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   private long epoch;
   private boolean isVoter;
 
-  /** The slots after the offered snapshot take at most a quarter of {@code logBytes}, once durable. */
+  /**
+   * The slots after the offered snapshot take at most a quarter of {@code logBytes}, once durable.
+   */
   public SkipModule(
       ModuleContext context, LocalMember local, ReplicatedModules modules, long logBytes) {
     this.self = local.self();
@@ -71,13 +74,15 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     this.allocator = local.platform().getNetwork().getAllocator();
     this.stream = context.require(NodeStream.SERVICE);
     this.members = context.require(NodeMembers.SERVICE);
- this.modules = modules;
+    this.modules = modules;
     this.transfer = new SnapshotTransfer(context, modules.store().getTail(), new OwnSnapshot());
-    this.maxUnstableBytes = logBytes == 0 ? MAX_UNSTABLE_BYTES : Math.min(logBytes / 4, MAX_UNSTABLE_BYTES);
+    this.maxUnstableBytes =
+        logBytes == 0 ? MAX_UNSTABLE_BYTES : Math.min(logBytes / 4, MAX_UNSTABLE_BYTES);
     this.skipCount = local.counters().register("node_skips");
     context.subscribe(Group.SERVICE, this);
- context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
-    context.subscribe(PeerLiveness.SERVICE, (source, sourceEpoch, _) -> onProbe(source, sourceEpoch));
+    context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
+    context.subscribe(
+        PeerLiveness.SERVICE, (source, sourceEpoch, _) -> onProbe(source, sourceEpoch));
   }
 
   @Override
@@ -107,10 +112,10 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   }
 
   public ReplicatedModules getModules() {
- return modules;
-}
+    return modules;
+  }
 
- /** Returns the snapshot after which this node retains all slots and blocks. */
+  /** Returns the snapshot after which this node retains all slots and blocks. */
   public NodeSnapshot getStableSnapshot() {
     return snapshots.getFirst();
   }
@@ -175,8 +180,8 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   }
 
   /**
-   * Installs a snapshot that has arrived, and tells whether it did. {@link ReplicatedLog#resume} must
-   * then follow, once all modules know the state.
+   * Installs a snapshot that has arrived, and tells whether it did. {@link ReplicatedLog#resume}
+   * must then follow, once all modules know the state.
    */
   public boolean trySkipAhead() {
     SnapshotTransfer.Content content = transfer.pollReceivedContent();
@@ -206,13 +211,13 @@ public final class SkipModule implements ProtocolModule, Group.Events {
 
   /** A leaver reads the history up to its removal. An evicted member delivers only what it has. */
   private boolean tryEndAsLeaver(NodeSnapshot snapshot) {
- GroupState state = snapshot.state().state();
+    GroupState state = snapshot.state().state();
     if (state.membership().listRemovals(members.listMemberIds()).stream()
         .noneMatch(Removal::voluntary)) {
       return false;
     }
     modules.durability().restore(snapshot.results().durability(), state);
- modules.delivery().skipToRemoval(state, snapshot.results().execution());
+    modules.delivery().skipToRemoval(state, snapshot.results().execution());
     return true;
   }
 

@@ -1,30 +1,31 @@
 package org.baton.core.node.skip;
 
-import org.baton.spi.service.Clock;
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.baton.api.Peer;
+import org.baton.core.node.block.RepairTail;
+import org.baton.core.node.repair.Pull;
+import org.baton.core.node.repair.PullScheduler;
+import org.baton.core.service.Group;
+import org.baton.core.system.ChannelIds;
+import org.baton.core.timing.TimingConfig;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+import org.baton.spi.codec.Codec;
+import org.baton.spi.service.Channel;
+import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
 import org.baton.spi.service.Transport;
-import java.util.List;
-import org.baton.core.node.repair.Pull;
-import org.baton.spi.service.Channel;
-import org.baton.spi.Roster;
-import org.baton.core.node.repair.PullScheduler;
-import java.util.Map;
-import java.util.Arrays;
-import org.baton.core.service.Group;
-import java.util.HashMap;
-import org.baton.api.Peer;
-import org.baton.core.system.ChannelIds;
-import org.baton.spi.ModuleContext;
-import org.baton.core.timing.TimingConfig;
-import org.baton.spi.codec.Codec;
-import org.baton.core.node.block.RepairTail;
-import java.io.ByteArrayOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks other nodes whether this one has fallen out of their tails, and fetches a snapshot if it has.
- * One request brings at most one part, so a slow requester fills no queue.
+ * Asks other nodes whether this one has fallen out of their tails, and fetches a snapshot if it
+ * has. One request brings at most one part, so a slow requester fills no queue.
  */
 @SuppressWarnings("ArrayRecordComponent")
 final class SnapshotTransfer {
@@ -79,7 +80,7 @@ final class SnapshotTransfer {
   }
 
   private final Clock clock;
- private final Group group;
+  private final Group group;
   private final RepairTail tail;
   private final Source ownSnapshot;
   private final Channel<Message> channel;
@@ -97,14 +98,15 @@ final class SnapshotTransfer {
   private @Nullable Peer missSource;
   private long missedSlot = -1;
   private long missNanos;
- private int queryCount;
+  private int queryCount;
 
   SnapshotTransfer(ModuleContext context, RepairTail tail, Source ownSnapshot) {
     this.clock = context.require(Clock.SERVICE);
- this.group = context.require(Group.SERVICE);
+    this.group = context.require(Group.SERVICE);
     this.tail = tail;
     this.ownSnapshot = ownSnapshot;
-    this.channel = new Channel<>(context, ChannelIds.NODE_SNAPSHOTS, Message.class, this::onMessage);
+    this.channel =
+        new Channel<>(context, ChannelIds.NODE_SNAPSHOTS, Message.class, this::onMessage);
     this.scheduler = new PullScheduler(context, TIMING::getHeartbeatIntervalNanos);
     this.uploadTimer = new Timer(context, uploadsByNodeId::clear);
   }
@@ -121,9 +123,9 @@ final class SnapshotTransfer {
   /** Queries start when this has not been called for two checkpoints. */
   void postponeQuery() {
     download = null;
- runningSource = null;
- queryCount = 0;
- pull.resetAttempts();
+    runningSource = null;
+    queryCount = 0;
+    pull.resetAttempts();
     scheduler.schedulePull(pull, TIMING.getStallTimeoutNanos());
   }
 
@@ -157,7 +159,8 @@ final class SnapshotTransfer {
       source = runningSource;
       runningSource = null;
     }
-    channel.send(source, new Query(executedSlot, requireNonNull(roster).getRank(source.id()) >= 0, false));
+    channel.send(
+        source, new Query(executedSlot, requireNonNull(roster).getRank(source.id()) >= 0, false));
   }
 
   private void requestNextPart(Download current) {

@@ -1,8 +1,5 @@
 package org.baton.core.node.takeover;
 
-import org.baton.core.node.skip.SkipModule;
-import org.baton.core.node.skip.ReplicatedModules;
-import org.baton.core.node.skip.NodeSnapshot;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,15 +16,13 @@ import org.baton.core.block.Block;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.memory.Reserve;
-import org.baton.core.node.block.BlockStoreModule;
-import org.baton.core.node.durability.DurabilityModule;
-import org.baton.core.node.durability.SavedDurability;
-import org.baton.core.node.execution.DeliveryModule;
 import org.baton.core.node.execution.SavedExecution;
 import org.baton.core.node.execution.SavedState;
 import org.baton.core.node.liveness.LivenessModule;
-import org.baton.core.node.log.ReplicatedLog;
 import org.baton.core.node.log.SavedReplica;
+import org.baton.core.node.skip.NodeSnapshot;
+import org.baton.core.node.skip.ReplicatedModules;
+import org.baton.core.node.skip.SkipModule;
 import org.baton.core.node.stream.NodeLog;
 import org.baton.core.node.stream.RecordTypes;
 import org.baton.core.slot.Slot;
@@ -50,7 +45,8 @@ public final class TakeoverLog {
   private static final Codec<SavedReplica> REPLICA_CODEC = Codec.of(SavedReplica.class);
   private static final Codec<SavedState> STATE_CODEC = Codec.of(SavedState.class);
   private static final Codec<SavedResults> RESULTS_CODEC = Codec.of(SavedResults.class);
-  private static final Codec<NodeSnapshot.Results> STABLE_RESULTS_CODEC = Codec.of(NodeSnapshot.Results.class);
+  private static final Codec<NodeSnapshot.Results> STABLE_RESULTS_CODEC =
+      Codec.of(NodeSnapshot.Results.class);
 
   record SavedResults(NodeSnapshot.Results results, Map<Long, Long> silences) {}
 
@@ -59,13 +55,13 @@ public final class TakeoverLog {
   private final NodeLog nodeLog;
   private final LogWriter writer;
   private final ReplicatedModules modules;
- private final SkipModule snapshots;
- private final LivenessModule liveness;
+  private final SkipModule snapshots;
+  private final LivenessModule liveness;
   private final SavedValue<SavedReplica> savedReplica;
   private final SavedValue<SavedState> savedState;
   private final SavedValue<SavedResults> savedResults;
- private final SavedValue<SavedState> stableState;
- private final SavedValue<NodeSnapshot.Results> stableResults;
+  private final SavedValue<SavedState> stableState;
+  private final SavedValue<NodeSnapshot.Results> stableResults;
 
   /** The last record of each slot index. */
   private final TreeMap<Long, SavedSlot> savedSlots = new TreeMap<>();
@@ -76,16 +72,16 @@ public final class TakeoverLog {
   private @Nullable SavedResults results;
 
   public TakeoverLog(NodeLog nodeLog, SkipModule snapshots, LivenessModule liveness) {
- this.snapshots = snapshots;
- this.liveness = liveness;
- this.nodeLog = nodeLog;
+    this.snapshots = snapshots;
+    this.liveness = liveness;
+    this.nodeLog = nodeLog;
     this.writer = nodeLog.getWriter();
     this.modules = snapshots.getModules();
     savedReplica = new SavedValue<>(writer, RecordTypes.REPLICA, REPLICA_CODEC);
     savedState = new SavedValue<>(writer, RecordTypes.STATE, STATE_CODEC);
     savedResults = new SavedValue<>(writer, RecordTypes.RESULTS, RESULTS_CODEC);
- stableState = new SavedValue<>(writer, RecordTypes.STABLE_STATE, STATE_CODEC);
- stableResults = new SavedValue<>(writer, RecordTypes.STABLE_RESULTS, STABLE_RESULTS_CODEC);
+    stableState = new SavedValue<>(writer, RecordTypes.STABLE_STATE, STATE_CODEC);
+    stableResults = new SavedValue<>(writer, RecordTypes.STABLE_RESULTS, STABLE_RESULTS_CODEC);
   }
 
   /**
@@ -101,10 +97,9 @@ public final class TakeoverLog {
     Map<Long, Long> silences = liveness.saveSilences();
     if (results == null
         || !results.silences().equals(silences)
-        || results.results().execution().position().index() != modules.delivery().getExecutedSlot()) {
-      results =
-          new SavedResults(
-modules.saveResults(), silences);
+        || results.results().execution().position().index()
+            != modules.delivery().getExecutedSlot()) {
+      results = new SavedResults(modules.saveResults(), silences);
       SavedExecution execution = results.results().execution();
       nodeLog.resolveBlocks(
           id -> execution.isResolved(id) || modules.store().findBlock(id) == null);
@@ -121,7 +116,7 @@ modules.saveResults(), silences);
     NodeSnapshot stable = snapshots.getStableSnapshot();
     position = Math.min(position, stableState.save(stable.state(), retainedPosition));
     position = Math.min(position, stableResults.save(stable.results(), retainedPosition));
-    
+
     writer.setCheckpoint(position);
     return position;
   }
@@ -132,15 +127,16 @@ modules.saveResults(), silences);
     savedReplica.clear();
     savedState.clear();
     savedResults.clear();
- stableState.clear();
- stableResults.clear();
-    
+    stableState.clear();
+    stableResults.clear();
+
     writer.setCheckpoint(NodeMemory.NO_POSITION);
   }
 
   /**
    * Gives the new modules of {@code node} the state of its last commit. It copies the blocks in
-   * their compressed form, so the delegate pins none of them. The log starts at the stable snapshot, so the lag of another node does not lengthen this.
+   * their compressed form, so the delegate pins none of them. The log starts at the stable
+   * snapshot, so the lag of another node does not lengthen this.
    */
   public void restoreModules(Peer node, ByteBufAllocator allocator) {
     Map<Integer, Long> lastPositions = new HashMap<>();

@@ -36,7 +36,7 @@ final class LearnerPolicy {
   private final Map<Long, LearnerProgress> progressById = new HashMap<>();
 
   LearnerPolicy(ModuleContext context, StableSlots stableSlots) {
- this.stableSlots = stableSlots;
+    this.stableSlots = stableSlots;
     this.clock = context.require(Clock.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
@@ -53,8 +53,8 @@ final class LearnerPolicy {
   }
 
   /**
-   * Each voter must have a snapshot to which a lagging node may skip. A new node has no earlier slot,
-   * so it first gives the others the time of a tolerated pause to reach its admission.
+   * Each voter must have a snapshot to which a lagging node may skip. A new node has no earlier
+   * slot, so it first gives the others the time of a tolerated pause to reach its admission.
    */
   List<Long> selectPromotions(Membership membership, Set<Long> removedIds) {
     return listReadyLearners(membership, removedIds).stream()

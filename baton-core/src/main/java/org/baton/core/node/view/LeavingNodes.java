@@ -27,8 +27,7 @@ public final class LeavingNodes {
 
   private final SequencedMap<Long, Entry> entriesByNodeId = new LinkedHashMap<>();
 
-  public void addRemovedNodes(
-      Membership before, Membership after, long nowNanos) {
+  public void addRemovedNodes(Membership before, Membership after, long nowNanos) {
     Set<Long> remainingIds = after.nodes().stream().map(Node::id).collect(Collectors.toSet());
     for (Node node : before.nodes()) {
       if (!remainingIds.contains(node.id())
@@ -45,20 +44,23 @@ public final class LeavingNodes {
   }
 
   /**
-   * Any leaver from before a joiner's admission may still be running, until a checkpoint settles its epoch. Their nodes are unknown, so each counts as a node with its member id.
+   * Any leaver from before a joiner's admission may still be running, until a checkpoint settles
+   * its epoch. Their nodes are unknown, so each counts as a node with its member id.
    */
   public void addEarlierLeavers(Membership membership, long nowNanos) {
     for (Departure departure : membership.listUnreplacedDepartures()) {
       if (departure.voluntary()) {
         List<Peer> members = new ArrayList<>(List.of(departure.member()));
-        entriesByNodeId.put(departure.member().id(), new Entry(members, membership.epoch(), 0, nowNanos));
+        entriesByNodeId.put(
+            departure.member().id(), new Entry(members, membership.epoch(), 0, nowNanos));
       }
     }
   }
 
   public void recordAnswer(long nodeId, long reachedEpoch, long nowNanos) {
     entriesByNodeId.computeIfPresent(
-        nodeId, (_, entry) -> new Entry(entry.members(), entry.removalEpoch(), reachedEpoch, nowNanos));
+        nodeId,
+        (_, entry) -> new Entry(entry.members(), entry.removalEpoch(), reachedEpoch, nowNanos));
   }
 
   /** A node is silent only from the first poll on. */

@@ -1,17 +1,18 @@
 package org.baton.core.node.view;
 
 import java.util.ArrayList;
-import org.baton.core.state.Membership;
-import org.baton.core.service.Status;
-import org.baton.core.service.ObservedMember;
-import java.util.Set;
-import org.baton.spi.ModuleContext;
 import java.util.List;
-import org.baton.core.service.GroupLog;
-import org.baton.core.service.Statuses;
-import org.baton.core.timing.TimingConfig;
+import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.core.service.Flow;
+import org.baton.core.service.GroupLog;
+import org.baton.core.service.ObservedMember;
+import org.baton.core.service.Status;
+import org.baton.core.service.Statuses;
+import org.baton.core.state.Membership;
+import org.baton.core.timing.TimingConfig;
+import org.baton.spi.ModuleContext;
+
 /**
  * Decides which slots a lagging node may skip. After the crash of any minority, one survivor can
  * still deliver every message without a gap. See model/skip.pml.
@@ -28,8 +29,8 @@ final class StableSlots {
   }
 
   /**
-   * Returns the last slot that half of the voters have consumed, which is durable. A slot that every
-   * node has executed is stable too, because none will skip it.
+   * Returns the last slot that half of the voters have consumed, which is durable. A slot that
+   * every node has executed is stable too, because none will skip it.
    */
   long computeStableSlot(Membership membership) {
     long[] consumedSlots =
@@ -53,7 +54,9 @@ final class StableSlots {
         .orElse(0);
   }
 
-  /** Tells whether half of the voters that remain without {@code removedIds} have no gap to fill. */
+  /**
+   * Tells whether half of the voters that remain without {@code removedIds} have no gap to fill.
+   */
   boolean keepsState(Membership membership, Set<Long> removedIds) {
     List<Peer> voters =
         membership.voters().stream().filter(it -> !removedIds.contains(it.id())).toList();
@@ -66,7 +69,8 @@ final class StableSlots {
   }
 
   /**
-   * Returns {@code leavers} without one that must stay, because a leaver or a laggard may need its history, and knows no member that has joined after the epoch in which it is.
+   * Returns {@code leavers} without one that must stay, because a leaver or a laggard may need its
+   * history, and knows no member that has joined after the epoch in which it is.
    *
    * @param voters the responsive voters, which include {@code leavers}
    * @param settledEpoch see {@link MemberReport.Details#settledEpoch}
@@ -74,13 +78,17 @@ final class StableSlots {
   List<ObservedMember> keepLastSource(
       List<ObservedMember> leavers, List<ObservedMember> voters, long settledEpoch) {
     if (leavers.isEmpty()) {
- return leavers;
-}
- long minEpoch =
-        voters.stream().filter(it -> it.isLeaving() || isLagging(it)).mapToLong(it -> it.nodeStatus().epoch()).reduce(settledEpoch, Math::min);
+      return leavers;
+    }
+    long minEpoch =
+        voters.stream()
+            .filter(it -> it.isLeaving() || isLagging(it))
+            .mapToLong(it -> it.nodeStatus().epoch())
+            .reduce(settledEpoch, Math::min);
     List<ObservedMember> candidates = voters.stream().filter(it -> !isLagging(it)).toList();
     long maxEntryEpoch =
-        Math.max(minEpoch, candidates.stream().mapToLong(StableSlots::getEntryEpoch).min().orElse(0));
+        Math.max(
+            minEpoch, candidates.stream().mapToLong(StableSlots::getEntryEpoch).min().orElse(0));
     List<ObservedMember> sources =
         candidates.stream().filter(it -> getEntryEpoch(it) <= maxEntryEpoch).toList();
     List<ObservedMember> selected = new ArrayList<>(leavers);

@@ -41,7 +41,7 @@ final class ViewChanger {
   private final ArchivePolicy policy;
   private final DiskQuorums disks;
   private final ForcedMemberLoad forcedMemberLoad;
-  
+
   private final RepeatedCommand viewCommand;
   private final RepeatedCommand nomination;
   private long durableEpoch;
@@ -136,7 +136,7 @@ final class ViewChanger {
               change,
               _ -> !awaitsSecondCopy,
               removal -> !removal.voluntary() || !currentIds.contains(removal.memberId()));
-      
+
       archiveIds =
           policy.isDeliveryBlocked(durability, membership, change.listRemovedIds())
                   && !awaitsSecondCopy
@@ -297,8 +297,7 @@ final class ViewChanger {
               change, preparedIds::contains, removal -> !preparedIds.contains(removal.memberId()));
       if (listVotersAfter(preparedChange, membership).equals(preparedIds)
           && liveness.hasMajorityWithout(preparedChange.listRemovedIds())
-          && (disks.canRecord(preparedIds)
-              || preparedChange.equals(change))) {
+          && (disks.canRecord(preparedIds) || preparedChange.equals(change))) {
         return planCommit(preparedChange, prepared, durability, membership);
       }
     }

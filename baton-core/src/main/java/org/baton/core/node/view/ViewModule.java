@@ -8,8 +8,6 @@ import org.baton.core.service.NodeMembers;
 import org.baton.core.service.NodeRequest;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.PendingJoiners;
-import org.baton.core.service.Status;
-import org.baton.core.service.Statuses;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.Command;
@@ -28,7 +26,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   private final GroupLog log;
   private final PeerLiveness liveness;
   private final NodeMembers ownMembers;
- private final StableSlots stableSlots;
+  private final StableSlots stableSlots;
   private final PendingJoiners joiners;
   private final OperatorEviction operatorEviction;
   private final ViewPlanner planner;
@@ -43,7 +41,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
     this.log = context.require(GroupLog.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.ownMembers = context.require(NodeMembers.SERVICE);
- this.stableSlots = new StableSlots(context);
+    this.stableSlots = new StableSlots(context);
     this.joiners = new PendingJoiners(clock);
     this.operatorEviction = new OperatorEviction(context);
     this.planner = new ViewPlanner(context, local, joiners, operatorEviction, stableSlots);
@@ -103,11 +101,10 @@ public final class ViewModule implements ProtocolModule, Group.Events {
       log.submit(
           new Command.Checkpoint(
               stableSlots.computeStableSlot(state.membership()),
- ownMembers.getDelegateReport().details().settledEpoch(),
+              ownMembers.getDelegateReport().details().settledEpoch(),
               !liveness.listSilentNodes().isEmpty()));
     }
-shutdown.stopIfDrained(state);
- planner.changeView(state, roster);
-
+    shutdown.stopIfDrained(state);
+    planner.changeView(state, roster);
   }
 }

@@ -2,7 +2,6 @@ package org.baton.core.node.view;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +53,8 @@ final class ViewPlanner {
       ModuleContext context,
       LocalMember local,
       PendingJoiners joiners,
-      OperatorEviction operatorEviction, StableSlots stableSlots) {
+      OperatorEviction operatorEviction,
+      StableSlots stableSlots) {
     this.clock = context.require(Clock.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
@@ -170,8 +170,7 @@ final class ViewPlanner {
   }
 
   /** Returns the evictions of members that may be running. */
-  private List<Removal> listEvictionRequests(
-      Membership membership) {
+  private List<Removal> listEvictionRequests(Membership membership) {
     List<Removal> requests = new ArrayList<>(flow.listLagRemovals());
     requests.addAll(learnerPolicy.listRemovals(membership));
     operatorEviction.findRemoval().ifPresent(requests::add);
@@ -198,7 +197,9 @@ final class ViewPlanner {
         membership.voters().stream()
             .flatMap(it -> statuses.findFreshReport(it.id()).stream())
             .toList();
-    List<ObservedMember> leavers = voters.stream().filter(ObservedMember::isLeaving)
+    List<ObservedMember> leavers =
+        voters.stream()
+            .filter(ObservedMember::isLeaving)
             .sorted(
                 Comparator.comparing(
                     (ObservedMember it) -> it.report().memberId(),
@@ -208,7 +209,6 @@ final class ViewPlanner {
             .toList();
     long settledEpoch = ownMembers.getDelegateReport().details().settledEpoch();
     return stableSlots.keepLastSource(leavers, voters, settledEpoch).stream()
-            
         .map(it -> new Removal(it.report().memberId(), true, "it left"))
         .toList();
   }

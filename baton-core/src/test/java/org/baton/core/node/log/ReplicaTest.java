@@ -49,6 +49,8 @@ class ReplicaTest {
   private static <T> T createStub(Class<T> type, Supplier<Object> result) {
     return type.cast(
         Proxy.newProxyInstance(
-            type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> method.getReturnType() == boolean.class ? true : result.get()));
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, _) -> method.getReturnType() == boolean.class ? true : result.get()));
   }
 }
