@@ -12,7 +12,7 @@ Release 0.3.0 restarted both, and used five mechanisms to expose the copy where 
 | --- | --- |
 | Every view of one needs a force | Safe and smallest. But stopping all members one by one ends in that view, so every program that follows the manual of 0.3.0 would need an operator at each start |
 | A seal, and a sealed directory restarts alone | Unsafe. A copy of the sealed directory restarts again beside the first restart. `BUG_SEAL_WITHOUT_WITNESS` forms a second group within 20 states |
-| A seal, and the witness of 0.3.0, which stores the restart's proposal | By reading, unsafe for a copy that is taken during the restart: it has the promise, and the witness may never hear of the first view |
+| A seal, and the witness of 0.3.0, which stores the restart's proposal | Unsafe for a copy that is taken during the restart: it has the promise, and the witness may never hear of the first view. `LastLeaverTest.copyOfTheLastLeaverFromDuringARestartDoesNotRepeatIt` fails with that rule |
 | **A seal, and the witness is a voter of the sealed view** | Chosen. The model finds no violation in 1.9 and 1.6 million states |
 
 The last member orders `SealView` when it leaves, and ends once that record is synced. No view can be prepared after it. A restart then reads the record as a view of two,

@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.baton.core.member.diagnostics.Stall;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
@@ -113,6 +114,9 @@ final class GroupShutdownTest {
           cluster.runFor(Duration.ofMillis(500));
 
           assertThat(sender.send(new byte[16])).isEqualTo(Refusal.TERMINATED.code());
+          assertThat(cluster.await(sender.collectDiagnostics()).stall())
+              .map(Stall::cause)
+              .contains(Stall.Cause.SHUTDOWN);
           long lastIndex = ShutdownCheck.awaitEnd(cluster, result, members);
           assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence);
           assertRestartsAfter(cluster, lastIndex);

@@ -99,6 +99,11 @@ final class LastLeaverTest {
         cluster -> {
           List<SimulatedMember> members = cluster.listRunning();
           shutDownGroup(cluster);
+          // Without a snapshot or entries, the witness is not the candidate.
+          SimulatedDisk witnessFiles = cluster.getDirectories().getFiles(members.getLast());
+          witnessFiles.listFiles().stream()
+              .filter(it -> it.endsWith(".snapshot") || it.endsWith(".segment"))
+              .forEach(witnessFiles::removeFile);
           List<SimulatedMember> restarted = restart(cluster, members);
           SimulatedMember last = restarted.getFirst();
           SimulatedMember witness = restarted.getLast();
@@ -107,13 +112,15 @@ final class LastLeaverTest {
             cluster.runEvents(1, TIMEOUT);
           }
           SimulatedDisk backup = cluster.getDirectories().copyDirectory(last);
-          cluster.runFor(Duration.ofMillis(110));
-          losePower(cluster, List.of(witness));
+          cluster.runFor(Duration.ofMillis(30));
+          cluster.getFaults().hangDisk(witness, FOREVER);
           cluster.runFor(TIMEOUT);
           losePower(cluster, cluster.listRunning());
+          cluster.getFaults().liftAll();
           cluster.getDirectories().restoreDirectory(last, backup);
 
-          restart(cluster, List.of(cluster.getMembers().getFirst(), witness));
+          SimulatedMember restored = cluster.getFaults().restartAsFounder(last, List.of(witness));
+          cluster.getFaults().restartAsFounder(witness, List.of(restored));
           cluster.runFor(TIMEOUT);
 
           RestartScripts.restartAll(cluster);

@@ -1,5 +1,6 @@
 package org.baton.core.member.diagnostics;
 
+import org.baton.core.state.ShutdownPhase;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -102,9 +103,14 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
     if (deployment != null) {
       recordSwaps(deployment, state.deployment());
     }
-    refusalCause = state.isProvisional() ? Stall.Cause.FIRST_VIEW : Stall.Cause.SECOND_COPY;
+    boolean isShuttingDown = state.shutdown() != ShutdownPhase.NONE;
+    if (isShuttingDown) {
+      refusalCause = Stall.Cause.SHUTDOWN;
+    } else {
+      refusalCause = state.isProvisional() ? Stall.Cause.FIRST_VIEW : Stall.Cause.SECOND_COPY;
+    }
     refusingSinceNanos =
-        state.awaitsVoters()
+        state.awaitsVoters() || isShuttingDown
             ? OptionalLong.of(refusingSinceNanos.orElse(clock.getNanos()))
             : OptionalLong.empty();
     roster = newRoster;

@@ -12,7 +12,9 @@ public record Stall(Cause cause, long durationMillis) {
     /** The generation has no view yet. This counts at once, because every send is refused. */
     FIRST_VIEW,
     /** The group has one member. This counts at once too. */
-    SECOND_COPY
+    SECOND_COPY,
+    /** Members refuse sends from the start of a shutdown, so this counts at once too. */
+    SHUTDOWN
   }
 
   /** Returns a sentence that names no member or address. */
@@ -25,6 +27,7 @@ public record Stall(Cause cause, long durationMillis) {
           case DURABILITY -> "too few archive members sync";
           case THROTTLING -> "senders are throttled";
           case SECOND_COPY -> "it has one member, and needs a second one for the second copy";
+          case SHUTDOWN -> "it is shutting down, once every member has the earlier messages";
           case FIRST_VIEW ->
               "its restart or founding waits for the members and snapshots of the first view";
         };
