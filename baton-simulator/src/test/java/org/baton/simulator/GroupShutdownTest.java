@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.core.member.diagnostics.Stall;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
@@ -22,6 +21,7 @@ import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
+import org.baton.core.member.diagnostics.Stall;
 import org.baton.core.storage.record.ArchiveCatalog;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;

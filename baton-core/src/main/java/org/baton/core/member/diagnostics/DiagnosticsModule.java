@@ -1,6 +1,5 @@
 package org.baton.core.member.diagnostics;
 
-import org.baton.core.state.ShutdownPhase;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -35,6 +34,7 @@ import org.baton.core.stack.ModuleBindings;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.PendingSwap;
+import org.baton.core.state.ShutdownPhase;
 import org.baton.core.state.SwapHistory;
 import org.baton.core.storage.record.LogEntry;
 import org.baton.core.system.LocalMember;
