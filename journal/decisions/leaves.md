@@ -1,5 +1,7 @@
 # Slow nodes become leaves
 
+The leader's own test, the sole accuser's rule and the timeout's estimator below have been replaced by [response times](response-times.md).
+
 ## Problem
 
 Every node writes or relays, so one slow host set the pace of all. [In the simulator](simulator-costs.md), the first demotion came 9 s after a link was capped,

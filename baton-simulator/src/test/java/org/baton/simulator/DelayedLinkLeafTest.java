@@ -18,7 +18,7 @@ import org.baton.simulator.cost.Host;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Five hosts can have one leaf. The link from host 1 to host 3 has a delay of 150 ms. */
+/** Five hosts can have one leaf, and one demoted node. The link from host 1 to host 3 has a delay of 150 ms. */
 class DelayedLinkLeafTest {
   private static final int HOST_COUNT = 5;
   private static final int SLOW_HOST_INDEX = HOST_COUNT - 1;
@@ -29,7 +29,7 @@ class DelayedLinkLeafTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void slowHostReplacesTheLeafBehindTheDelayedLink(long seed) {
+  void delayedLinkDoesNotKeepASlowHostInItsRoles(long seed) {
     var hardware = new AtomicReference<Hardware>();
     Outcome outcome =
         new Simulation(seed, ClusterSettings.of(HOST_COUNT).withHostCount(HOST_COUNT), null)
@@ -57,7 +57,6 @@ class DelayedLinkLeafTest {
     }
     sendForOneSecond(cluster);
     long namedCount = cluster.sumCounter("leaves_named");
-    assertThat(namedCount).isPositive();
 
     cluster
         .getFaults()
@@ -70,6 +69,8 @@ class DelayedLinkLeafTest {
     sendForOneSecond(cluster);
 
     assertThat(cluster.sumCounter("leaves_named")).isGreaterThan(namedCount);
+    assertThat(Scripts.getLeader(cluster).getStatus().roles().demoted())
+        .containsExactly(cluster.getMembers().get(SLOW_HOST_INDEX).getSelf());
   }
 
   /** All hosts but the slow one send. */

@@ -87,8 +87,8 @@ final class LeafTest {
 
           cluster.getWorld().getNetwork().setBulkDelay(slow.getIndex(), QUEUE_NANOS);
           cluster.runFor(Duration.ofMillis(60));
-          assertThat(countBulkFrames(cluster, slow)).isLessThan(usualFrameCount / 4);
           assertThat(Scripts.getLeader(cluster).getStatus().roles().demoted()).isEmpty();
+          assertThat(countBulkFrames(cluster, slow)).isLessThan(usualFrameCount / 4);
 
           cluster.getWorld().getNetwork().setBulkDelay(slow.getIndex(), 0);
           cluster.runFor(Duration.ofMillis(3500));

@@ -17,12 +17,6 @@ public interface Leaves {
   /** Returns the roster in which the leaves count as demoted. */
   Optional<Roster> findRoutingRoster();
 
-  /**
-   * On the leader, returns the coordinators that should lose their roles because they keep being
-   * late. The leader can be one of them.
-   */
-  List<Peer> listSlowCoordinators();
-
   /** The notifications. */
   interface Events {
     /** The routing roster changed. {@code newLeaves} stopped being eligible, or have departed. */

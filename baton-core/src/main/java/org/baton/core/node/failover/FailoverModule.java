@@ -1,5 +1,9 @@
 package org.baton.core.node.failover;
 
+import static java.util.Objects.requireNonNull;
+
+import org.baton.core.node.response.ResponseMonitor;
+import org.baton.core.service.ResponseTimes;
 import org.baton.core.service.Group;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.Command;
@@ -22,9 +26,11 @@ public final class FailoverModule implements ProtocolModule, Group.Events {
   private final LeaderTask leaderTask;
   private final Counters.Counter rosterChanges;
   private @Nullable Roster roster;
+  private long epoch;
 
   public FailoverModule(ModuleContext context, LocalMember local) {
     this.clock = context.require(Clock.SERVICE);
+    context.subscribe(Group.SERVICE, new ResponseMonitor(context, local));
     this.recovery = new RecoveryTrigger(context);
     this.rolePolicy = new RolePolicy(context);
     this.moduleFaultPolicy = new ModuleFaultPolicy(context);
@@ -32,16 +38,20 @@ public final class FailoverModule implements ProtocolModule, Group.Events {
     this.leaderTask = new LeaderTask(context, this::replaceFailures);
     this.rosterChanges = local.counters().register("roster_changes");
     context.subscribe(Group.SERVICE, this);
+    context.subscribe(
+        ResponseTimes.SERVICE,
+        () -> rolePolicy.replaceSlowLeader(epoch, requireNonNull(roster)));
   }
 
   @Override
   public void onState(GroupState state, Roster newRoster) {
     leaderTask.updateState(state, newRoster);
+    epoch = state.getEpoch();
     if (newRoster != roster) {
       roster = newRoster;
       rosterChanges.increment();
       recovery.updateRoster(newRoster);
-      rolePolicy.recordRosterChange();
+      rolePolicy.recordRosterChange(newRoster);
     }
   }
 

@@ -2,14 +2,15 @@ package org.baton.core.node.failover;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import org.baton.core.timing.Backoff;
+import org.baton.core.service.ResponseTimes;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.service.Flow;
-import org.baton.core.service.Leaves;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.RepeatedCommand;
 import org.baton.core.service.Statuses;
@@ -20,37 +21,73 @@ import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 
-/** The leader's choice of the nodes that lose their roles, and of those that get them back. */
+/**
+ * Chooses the nodes that lose their roles, and those that get them back. The leader does that for
+ * all others, and the standbys for a slow leader.
+ */
 final class RolePolicy {
+  /** The others take over the work of slow nodes, so one voter in this many can be demoted. */
+  private static final int VOTERS_PER_SLOW_NODE = 3;
+
+  private static final long MIN_TERM_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
+
   private final Clock clock;
   private final PeerLiveness liveness;
   private final Statuses statuses;
   private final Flow flow;
-  private final Leaves leaves;
+  private final ResponseTimes responses;
   private final RepeatedCommand roleChange;
+
+  /** If the leader's own work makes each leader slow, each is replaced later than the last. */
+  private final Backoff termBackoff = new Backoff(64 * MIN_TERM_NANOS);
+
   private long rosterChangedNanos;
+  private long leaderId;
+  private long leaderSinceNanos;
+  private long minTermNanos;
 
   RolePolicy(ModuleContext context) {
     this.clock = context.require(Clock.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
     this.flow = context.require(Flow.SERVICE);
-    this.leaves = context.require(Leaves.SERVICE);
+    this.responses = context.require(ResponseTimes.SERVICE);
     this.roleChange = new RepeatedCommand(context);
   }
 
-  void recordRosterChange() {
+  void recordRosterChange(Roster roster) {
     rosterChangedNanos = clock.getNanos();
     roleChange.reset();
+    if (roster.getLeader().id() != leaderId) {
+      if (leaderId == 0 || rosterChangedNanos - leaderSinceNanos > 2 * minTermNanos) {
+        termBackoff.reset();
+      }
+      minTermNanos = termBackoff.recordAttempt(MIN_TERM_NANOS);
+      leaderId = roster.getLeader().id();
+      leaderSinceNanos = rosterChangedNanos;
+    }
+  }
+
+  /** A slow standby is demoted with the leader, so that a fast one succeeds it. */
+  void replaceSlowLeader(long epoch, Roster roster) {
+    if (responses.isLeaderSlow() && clock.getNanos() - leaderSinceNanos >= minTermNanos) {
+      List<Long> demotedIds =
+          responses.listSlowNodes().stream()
+              .filter(roster.getCoordinators()::contains)
+              .map(Peer::id)
+              .toList();
+      roleChange.submit(
+          new Command.ChangeRoles(epoch, roster.getSelf().id(), demotedIds, List.of()));
+    }
   }
 
   /** {@code ineligibleIds} are the nodes on which a module has stopped. */
   void changeRoles(long epoch, Roster roster, Set<Long> ineligibleIds) {
+    List<Peer> slowNodes = responses.listSlowNodes();
     List<Long> demotedIds =
         Stream.of(
                 liveness.listSilentNodes().stream(),
-                leaves.listSlowCoordinators().stream(),
-                roster.getCoordinators().stream().skip(1).filter(this::isFarBehind),
+                selectSlowNodes(slowNodes, roster).stream(),
                 ineligibleIds.stream().map(id -> requireNonNull(roster.findMember(id))))
             .flatMap(Function.identity())
             .filter(roster::isEligible)
@@ -66,13 +103,29 @@ final class RolePolicy {
     List<Long> restoredIds =
         demoted.stream()
             .filter(node -> liveness.getResponsiveNanos(node) > probationNanos)
-            .filter(node -> !ineligibleIds.contains(node.id()) && hasCaughtUp(node))
+            .filter(node -> !ineligibleIds.contains(node.id()) && !slowNodes.contains(node))
+            .filter(this::hasCaughtUp)
             .map(Peer::id)
             .toList();
     if ((!demotedIds.isEmpty() || !restoredIds.isEmpty()) && liveness.hasMajority()) {
       roleChange.submit(
           new Command.ChangeRoles(epoch, roster.getSelf().id(), demotedIds, restoredIds));
     }
+  }
+
+  /** A slow standby is demoted in any case, because it would succeed the leader. */
+  private static List<Peer> selectSlowNodes(List<Peer> slowNodes, Roster roster) {
+    List<Peer> selected = new ArrayList<>();
+    long count = roster.getVoters().stream().filter(it -> !roster.isEligible(it)).count();
+    for (Peer node : slowNodes) {
+      if (roster.isEligible(node)
+          && (roster.getCoordinators().contains(node)
+              || count < roster.getVoters().size() / VOTERS_PER_SLOW_NODE)) {
+        selected.add(node);
+        count++;
+      }
+    }
+    return selected;
   }
 
   /** The probation is short while standbys or relays are scarce. */
@@ -86,23 +139,11 @@ final class RolePolicy {
   }
 
   private boolean hasCaughtUp(Peer node) {
-    return findLag(node)
+    return statuses
+        .findLastStatus(node)
+        .map(status -> flow.getLag(status.executedSlot(), clock.getNanos()))
         .filter(
             it -> !it.isLowerBound() && it.nanos() < liveness.getTiming().getRecoveryTimeoutNanos())
         .isPresent();
-  }
-
-  /** Such a standby could not take the lead, so it is demoted even if no node can succeed it. */
-  private boolean isFarBehind(Peer node) {
-    return !hasCaughtUp(node)
-        && findLag(node)
-            .filter(it -> it.nanos() > liveness.getTiming().getMaxHealthySilenceNanos())
-            .isPresent();
-  }
-
-  private Optional<Flow.Lag> findLag(Peer node) {
-    return statuses
-        .findLastStatus(node)
-        .map(status -> flow.getLag(status.executedSlot(), clock.getNanos()));
   }
 }

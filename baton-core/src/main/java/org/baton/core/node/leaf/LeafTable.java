@@ -18,25 +18,20 @@ public final class LeafTable {
   /** The other nodes take over the upload of the leaves, so one voter in this many can be one. */
   private static final int VOTERS_PER_LEAF = 3;
 
-  /**
-   * In an overload some node is always the slowest, and each leaf lowers the capacity further. Flow
-   * control skips one voter in this many, so more leaves than that could not raise the rate.
-   */
+  /** In an overload some node is always the slowest, and each leaf lowers the capacity further. */
   private static final int VOTERS_PER_LEAF_IN_OVERLOAD = 10;
 
   /** A leaf that has been on time for this long gives way to a late node. */
   private static final long MIN_RECOVERY_NANOS = TimingConfig.DEFAULT.getStallTimeoutNanos();
 
-  private static final long MIN_DURATION_NANOS = 2 * TimingConfig.DEFAULT.toleratedPauseNanos();
+  /** A short pause must not cost a relay for long. A node that stays slow is demoted. */
+  private static final long MIN_DURATION_NANOS = TimingConfig.DEFAULT.getStallTimeoutNanos();
 
   private static final class Entry {
     /** A node that keeps up only as a leaf would otherwise delay the group at each expiry. */
-    final Backoff backoff = new Backoff(8 * MIN_DURATION_NANOS);
+    final Backoff backoff = new Backoff(64 * MIN_DURATION_NANOS);
 
     long lastLateNanos = Long.MIN_VALUE / 2;
-
-    /** Like {@code lastLateNanos}, but a sole accusation sets it only when it makes the leaf. */
-    long lastConfirmedLateNanos = Long.MIN_VALUE / 2;
 
     long durationNanos;
   }
@@ -45,7 +40,6 @@ public final class LeafTable {
 
   private final Map<Long, Entry> entries = new HashMap<>();
   private final Map<Long, Accusation> accusationsByChild = new HashMap<>();
-  private final Map<Long, LatenessMeter> soleAccuserLateness = new HashMap<>();
   private final Set<Long> leafIds = new LinkedHashSet<>();
   private boolean areSendersThrottled;
 
@@ -60,7 +54,7 @@ public final class LeafTable {
   /** Continues with the leaves of the previous leader. */
   public void inheritLeaves(List<Long> inheritedIds, long nowNanos) {
     leafIds.clear();
-    inheritedIds.forEach(nodeId -> addLeaf(nodeId, true, nowNanos));
+    inheritedIds.forEach(nodeId -> addLeaf(nodeId, nowNanos));
   }
 
   /** Each delay counts as current for {@code validityNanos}. */
@@ -73,15 +67,13 @@ public final class LeafTable {
       }
     }
     for (Delay delay : delays) {
-      long causeId = resolveCauseId(delay, nowNanos, validityNanos);
-      // The cause is late itself, or is a parent, which needs several accusers.
-      boolean isConfirmed = causeId == delay.causeId();
+      long causeId = delay.causeId();
       if (canBeLeaf(causeId, roster)
           && (causeId == delay.nodeId() || isSlowParent(causeId))
           && (leafIds.contains(causeId)
-              || leafIds.size() < getMaxLeafCount(roster.getVoters().size())
-              || tryRemoveLeafOnTimeSince(nowNanos - MIN_RECOVERY_NANOS, isConfirmed))) {
-        addLeaf(causeId, isConfirmed, nowNanos);
+              || !isEligible(causeId, roster)
+              || tryMakeRoom(roster, nowNanos))) {
+        addLeaf(causeId, nowNanos);
       }
     }
   }
@@ -89,7 +81,6 @@ public final class LeafTable {
   /** Also removes the leaves that have departed, or now lead. */
   public void removeExpiredLeaves(Roster roster, long nowNanos) {
     entries.keySet().removeIf(nodeId -> !canBeLeaf(nodeId, roster));
-    soleAccuserLateness.keySet().removeIf(nodeId -> !canBeLeaf(nodeId, roster));
     leafIds.removeIf(
         nodeId -> {
           Entry entry = entries.get(nodeId);
@@ -108,23 +99,8 @@ public final class LeafTable {
     return roster.isVoter(nodeId) && nodeId != roster.getLeader().id();
   }
 
-  /**
-   * A saturated downlink may queue only the busiest of its connections. So a node that alone keeps
-   * waiting for a healthy parent, while the senders are throttled, is the cause itself.
-   */
-  private long resolveCauseId(Delay delay, long nowNanos, long validityNanos) {
-    long causeId = delay.causeId();
-    if (!areSendersThrottled
-        || causeId == delay.nodeId()
-        || leafIds.contains(causeId)
-        || accusationsByChild.containsKey(causeId)
-        || hasSeveralAccusers(causeId)) {
-      return causeId;
-    }
-    LatenessMeter meter =
-        soleAccuserLateness.computeIfAbsent(delay.nodeId(), _ -> new LatenessMeter());
-    meter.recordLateness(validityNanos, nowNanos);
-    return meter.isSlow(nowNanos) ? delay.nodeId() : causeId;
+  private static boolean isEligible(long nodeId, Roster roster) {
+    return roster.isEligible(requireNonNull(roster.findMember(nodeId)));
   }
 
   /** A parent that waits for a slow parent of its own is excused. */
@@ -139,35 +115,27 @@ public final class LeafTable {
     return accusationsByChild.values().stream().filter(it -> it.parentId() == nodeId).count() > 1;
   }
 
-  /**
-   * A sole accuser may merely have one link with a long delay, so its delays do not count against a
-   * candidate whose lateness {@code isConfirmed}.
-   */
-  private boolean tryRemoveLeafOnTimeSince(long sinceNanos, boolean isConfirmed) {
-    ToLongFunction<Long> getLastLateNanos =
-        id -> {
-          Entry entry = requireNonNull(entries.get(id));
-          return isConfirmed ? entry.lastConfirmedLateNanos : entry.lastLateNanos;
-        };
-    return leafIds.stream()
-        .min(Comparator.comparingLong(getLastLateNanos))
-        .filter(nodeId -> getLastLateNanos.applyAsLong(nodeId) < sinceNanos)
-        .map(leafIds::remove)
-        .orElse(false);
+  /** A demoted leaf, which may not have executed its demotion yet, takes no room. */
+  private boolean tryMakeRoom(Roster roster, long nowNanos) {
+    List<Long> countedIds = leafIds.stream().filter(id -> isEligible(id, roster)).toList();
+    int eligibleCount = (int) roster.getVoters().stream().filter(roster::isEligible).count();
+    ToLongFunction<Long> getLastLateNanos = id -> requireNonNull(entries.get(id)).lastLateNanos;
+    return countedIds.size() < getMaxLeafCount(eligibleCount)
+        || countedIds.stream()
+            .min(Comparator.comparingLong(getLastLateNanos))
+            .filter(id -> getLastLateNanos.applyAsLong(id) < nowNanos - MIN_RECOVERY_NANOS)
+            .map(leafIds::remove)
+            .orElse(false);
   }
 
-  private void addLeaf(long nodeId, boolean isConfirmed, long nowNanos) {
+  private void addLeaf(long nodeId, long nowNanos) {
     Entry entry = entries.computeIfAbsent(nodeId, _ -> new Entry());
-    boolean isNew = leafIds.add(nodeId);
-    if (isNew) {
+    if (leafIds.add(nodeId)) {
       if (nowNanos - entry.lastLateNanos > entry.durationNanos + MIN_DURATION_NANOS) {
         entry.backoff.reset();
       }
       entry.durationNanos = entry.backoff.recordAttempt(MIN_DURATION_NANOS);
     }
     entry.lastLateNanos = nowNanos;
-    if (isNew || isConfirmed) {
-      entry.lastConfirmedLateNanos = nowNanos;
-    }
   }
 }

@@ -2,10 +2,9 @@ package org.baton.core.node.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashMap;
+import org.baton.core.service.Flow;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -13,7 +12,6 @@ import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
 import org.baton.core.node.leaf.Delay;
-import org.baton.core.node.leaf.LatenessMeter;
 import org.baton.core.node.leaf.LeafTable;
 import org.baton.core.node.relay.RelayMessage.LeafList;
 import org.baton.core.service.Leaves;
@@ -39,15 +37,15 @@ final class LeafTracker implements Leaves {
   private static final long LEASE_NANOS = TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
 
   private final Clock clock;
+  private final Flow flow;
   private final ReliableMulticast multicast;
   private final Leaves.Events events;
-  private final LeaderProbe leaderProbe;
   private final Consumer<Roster> rosterHandler;
   private final Consumer<List<Long>> listSender;
   private final Timer timer;
   private final Counters.Counter namedLeaves;
   private final LeafTable table = new LeafTable();
-  private final Map<Long, LatenessMeter> standbyLateness = new HashMap<>();
+
   private List<Long> leafIds = List.of();
   private @Nullable Roster roster;
   private @Nullable Roster routingRoster;
@@ -59,13 +57,12 @@ final class LeafTracker implements Leaves {
   LeafTracker(
       ModuleContext context,
       Counters counters,
-      LeaderProbe leaderProbe,
       Consumer<Roster> rosterHandler,
       Consumer<List<Long>> listSender) {
     this.clock = context.require(Clock.SERVICE);
+    this.flow = context.require(Flow.SERVICE);
     this.multicast = context.require(ReliableMulticast.SERVICE);
     this.events = context.getNotifier(Leaves.SERVICE);
-    this.leaderProbe = leaderProbe;
     this.rosterHandler = rosterHandler;
     this.listSender = listSender;
     this.timer = new Timer(context, this::expireLeaves);
@@ -83,32 +80,10 @@ final class LeafTracker implements Leaves {
     return requireNonNull(routingRoster, "this node has not entered an epoch");
   }
 
-  @Override
-  public List<Peer> listSlowCoordinators() {
-    if (!isLeader()) {
-      return List.of();
-    }
-    Roster current = getRoutingRoster();
-    List<Peer> coordinators = current.getCoordinators();
-    List<Peer> fastStandbys = coordinators.stream().skip(1).filter(current::isEligible).toList();
-    if (leaderProbe.isLeaderSlow(fastStandbys)) {
-      return coordinators.stream().filter(it -> !fastStandbys.contains(it)).toList();
-    }
-    int eligibleCount = current.getVoters().size() - current.getDemotedMembers().size();
-    boolean hasSuccessor = eligibleCount > 1 + fastStandbys.size();
-    return coordinators.stream().filter(it -> hasSuccessor && isSlowStandby(it)).toList();
-  }
-
-  private boolean isSlowStandby(Peer coordinator) {
-    LatenessMeter meter = standbyLateness.get(coordinator.id());
-    return meter != null && meter.isSlow(clock.getNanos());
-  }
-
   /** {@code newRoster} has the roles that the group has ordered. */
   void updateRoster(Roster newRoster) {
     boolean wasLeader = isLeader();
     roster = newRoster;
-    standbyLateness.keySet().removeIf(nodeId -> !isCoordinator(nodeId) || !isLeader());
     if (isLeader()) {
       if (!wasLeader) {
         table.inheritLeaves(leafIds, clock.getNanos());
@@ -123,14 +98,7 @@ final class LeafTracker implements Leaves {
     if (!isLeader()) {
       return;
     }
-    for (Delay delay : delays) {
-      if (delay.causeId() == delay.nodeId() && isCoordinator(delay.nodeId())) {
-        standbyLateness
-            .computeIfAbsent(delay.nodeId(), _ -> new LatenessMeter())
-            .recordLateness(timeout.getNanos(), clock.getNanos());
-      }
-    }
-    table.setSendersThrottled(timeout.areSendersThrottled());
+    table.setSendersThrottled(flow.isThrottled());
     table.recordDelays(delays, requireNonNull(roster), clock.getNanos(), timeout.getNanos());
     List<Long> newLeafIds = table.listLeafIds();
     if (!newLeafIds.equals(leafIds)) {
@@ -197,9 +165,5 @@ final class LeafTracker implements Leaves {
 
   private boolean isLeader() {
     return roster != null && roster.getLeader().equals(roster.getSelf());
-  }
-
-  private boolean isCoordinator(long nodeId) {
-    return requireNonNull(roster).getCoordinators().stream().anyMatch(it -> it.id() == nodeId);
   }
 }

@@ -91,19 +91,27 @@ public final class RelayGroups {
 
   /** Returns the links that this node needs now, or after one relay or the leader is replaced. */
   List<Peer> listStandbyPeers() {
-    List<Peer> coordinatorPeers = new ArrayList<>(roster.getCoordinators());
-    boolean isSmall = roster.getMembers().size() <= MAX_COORDINATOR_LINK_COUNT;
-    for (List<Peer> group : groups) {
-      group.stream()
-          .limit(isSmall ? group.size() : CONNECTED_RELAY_COUNT)
-          .forEach(coordinatorPeers::add);
-    }
+    List<Peer> coordinatorPeers = listCoordinatorPeers(roster, groups);
     if (roster.getCoordinators().contains(roster.getSelf())) {
       return coordinatorPeers;
     }
     return coordinatorPeers.contains(roster.getSelf())
         ? Stream.concat(roster.getCoordinators().stream(), neighbors.stream()).toList()
         : neighbors;
+  }
+
+  /** Returns the coordinators, and the nodes that keep links to them. */
+  public static List<Peer> listCoordinatorPeers(Roster roster) {
+    return listCoordinatorPeers(roster, listGroups(roster));
+  }
+
+  private static List<Peer> listCoordinatorPeers(Roster roster, List<List<Peer>> groups) {
+    List<Peer> peers = new ArrayList<>(roster.getCoordinators());
+    boolean isSmall = roster.getMembers().size() <= MAX_COORDINATOR_LINK_COUNT;
+    for (List<Peer> group : groups) {
+      group.stream().limit(isSmall ? group.size() : CONNECTED_RELAY_COUNT).forEach(peers::add);
+    }
+    return peers;
   }
 
   private List<Peer> excludeSelf(List<Peer> members) {

@@ -2,7 +2,6 @@ package org.baton.core.node.relay;
 
 import java.util.List;
 import org.baton.core.node.leaf.Delay;
-import org.baton.spi.service.Cut;
 
 /** The messages between the relay modules of nodes. */
 sealed interface RelayMessage {
@@ -28,13 +27,4 @@ sealed interface RelayMessage {
   /** The leaves, on their way from the leader along the routes of the slots. */
   record LeafList(long leaderId, List<Long> leafIds, boolean isRelayRequested)
       implements RelayMessage {}
-
-  /**
-   * A standby asks the leader to answer once it holds half of the lanes of {@code cut}.
-   *
-   * @param isLeaderSlow recent answers were often late
-   */
-  record Probe(long serial, Cut cut, boolean isLeaderSlow) implements RelayMessage {}
-
-  record ProbeAnswer(long serial) implements RelayMessage {}
 }

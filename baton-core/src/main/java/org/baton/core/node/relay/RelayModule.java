@@ -12,9 +12,6 @@ import org.baton.core.node.leaf.Delay;
 import org.baton.core.service.Group;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.SlotExchange;
-import org.baton.core.slot.ExecutedSlot;
-import org.baton.core.state.Command;
-import org.baton.core.state.Command.Credit;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
@@ -48,7 +45,6 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   private final DecisionSender decisionSender;
   private final ProgressReporter progressReporter;
   private final ChildMonitor childMonitor;
-  private final LeaderProbe leaderProbe;
   private final LeafTracker leaves;
   private final Counters.Counter relayedSlots;
   private @Nullable Roster roster;
@@ -74,14 +70,13 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     this.childMonitor =
         new ChildMonitor(
             context, timeout, delays -> channel.send(proposer, new RelayMessage.Delays(delays)));
-    this.leaderProbe = new LeaderProbe(context, channel, timeout);
     this.leaves =
         new LeafTracker(
-            context, local.counters(), leaderProbe, this::updateGroups, this::sendLeafList);
+            context, local.counters(), this::updateGroups, this::sendLeafList);
     this.relayedSlots = local.counters().register("slots_relayed");
     context.subscribe(SlotExchange.SERVICE, this);
     context.subscribe(Group.SERVICE, this);
-    context.subscribe(Lanes.SERVICE, this::onBlocksHeld);
+    context.subscribe(Lanes.SERVICE, progressReporter::scheduleReport);
   }
 
   @Override
@@ -95,19 +90,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     settings = newSettings;
     pacer.configure(newSettings);
     timeout.configure(newSettings, newRoster);
-    if (!newRoster.getCoordinators().contains(self)) {
-      leaderProbe.reset();
-    }
     leaves.updateRoster(newRoster);
-  }
-
-  @Override
-  public void onExecuted(ExecutedSlot slot) {
-    for (Command command : slot.getCommands()) {
-      if (command instanceof Credit credit) {
-        timeout.recordCredit(credit);
-      }
-    }
   }
 
   @Override
@@ -117,7 +100,6 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
 
   @Override
   public void onSlot(long slotIndex, Peer source, boolean isRelayRequested) {
-    timeout.recordSlot(slotIndex);
     if (source.equals(self)) {
       proposer = self;
       lastProposedIndex = slotIndex;
@@ -129,9 +111,6 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     } else {
       voteReporter.expectVotes(slotIndex, List.of(self), source);
       progressReporter.recordSlot(slotIndex, source, false);
-      if (requireNonNull(roster).getCoordinators().contains(self)) {
-        leaderProbe.setLeader(source);
-      }
     }
   }
 
@@ -142,7 +121,6 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
 
   @Override
   public void onDecided(long slotIndex) {
-    timeout.recordDecision(slotIndex);
     childMonitor.recordDecision(slotIndex);
     pacer.proposeIfDue();
     decisionSender.onDecided();
@@ -152,17 +130,10 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   @Override
   public void onRoundOpened() {
     lastProposedIndex = 0;
-    timeout.discardSample();
     voteReporter.reset();
     progressReporter.reset();
     childMonitor.reset();
-    leaderProbe.reset();
     decisionSender.flushAndReset();
-  }
-
-  private void onBlocksHeld() {
-    progressReporter.scheduleReport();
-    leaderProbe.onBlocksHeld();
   }
 
   private void relaySlots(long firstIndex, long lastIndex, Peer source) {
@@ -240,8 +211,6 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
       }
       case RelayMessage.Progress progress -> childMonitor.recordProgress(source, progress);
       case RelayMessage.Delays(List<Delay> delays) -> leaves.recordDelays(delays, timeout);
-      case RelayMessage.Probe probe -> leaderProbe.onProbe(source, probe);
-      case RelayMessage.ProbeAnswer answer -> leaderProbe.onAnswer(answer);
     }
   }
 

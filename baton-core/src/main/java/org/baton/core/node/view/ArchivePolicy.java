@@ -2,6 +2,8 @@ package org.baton.core.node.view;
 
 import static org.baton.core.state.DurableView.hasMajority;
 
+import org.baton.core.timing.TimingConfig;
+import org.baton.core.service.ResponseTimes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -37,11 +39,13 @@ final class ArchivePolicy {
   private final PeerLiveness liveness;
   private final Statuses statuses;
   private final Archives archives;
+  private final ResponseTimes responses;
 
   ArchivePolicy(ModuleContext context) {
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
     this.archives = context.require(Archives.SERVICE);
+    this.responses = context.require(ResponseTimes.SERVICE);
   }
 
   /**
@@ -94,6 +98,11 @@ final class ArchivePolicy {
           .forEach(candidates::addLast);
     }
 
+    Set<Long> avoidedIds = collectAvoidedIds(durability, membership);
+    candidates.stream()
+        .filter(it -> avoidedIds.contains(it.id()))
+        .toList()
+        .forEach(candidates::addLast);
     List<Peer> lastResorts = candidates.stream().filter(isLastResort).toList();
     lastResorts.forEach(candidates::remove);
     Set<String> hosts = new HashSet<>();
@@ -224,6 +233,30 @@ final class ArchivePolicy {
       ids.addAll(archives.listMemberIds(State.STALLED::equals));
     }
     return ids;
+  }
+
+  /**
+   * Returns the members that should not archive because their node is slow. A replacement costs a
+   * snapshot, so a nominee stays through a short episode, unless delivery would wait for it.
+   */
+  private Set<Long> collectAvoidedIds(Durability durability, Membership membership) {
+    Set<Long> slowIds = collectSlowIds(membership, _ -> true);
+    List<Long> nomineeIds = durability.nomineeIds();
+    if (2 * nomineeIds.stream().filter(slowIds::contains).count() < nomineeIds.size()) {
+      long minNanos = TimingConfig.DEFAULT.getProbationNanos();
+      Set<Long> lastingIds =
+          collectSlowIds(membership, node -> responses.getSlowNanos(node) > minNanos);
+      slowIds.removeIf(id -> nomineeIds.contains(id) && !lastingIds.contains(id));
+    }
+    return slowIds;
+  }
+
+  private Set<Long> collectSlowIds(Membership membership, Predicate<Peer> condition) {
+    return responses.listSlowNodes().stream()
+        .filter(condition)
+        .flatMap(node -> membership.findNode(node.id()).stream())
+        .flatMap(node -> node.voterIds().stream())
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** Returns the archiving members whose node is silent, or reports without them. */

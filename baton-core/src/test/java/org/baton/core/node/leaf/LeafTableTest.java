@@ -3,6 +3,8 @@ package org.baton.core.node.leaf;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.baton.api.Roles;
+import org.baton.api.Peer;
 import java.util.Arrays;
 import java.util.List;
 import org.baton.core.StubContext;
@@ -40,57 +42,15 @@ class LeafTableTest {
   }
 
   @Test
-  void soleAccuserIsALeafOnlyIfItKeepsWaitingWhileSendersAreThrottled() {
-    recordLastingDelays(0, new Delay(6, 5));
-    assertThat(table.listLeafIds()).isEmpty();
+  void demotedLeavesTakeNoRoom() {
+    List<Peer> nodes = ROSTER.getVoters();
+    Roster roster =
+        ROSTER.withRoles(new Roles(ROSTER.getCoordinators(), nodes.subList(6, 9)), List.of());
+    List<Delay> delays = nodes.reversed().stream().map(it -> new Delay(it.id(), it.id())).toList();
 
-    table.setSendersThrottled(true);
-    recordDelays(1000, List.of(new Delay(6, 5)));
-    assertThat(table.listLeafIds()).isEmpty();
+    table.recordDelays(delays, roster, 0, MILLISECONDS.toNanos(25));
 
-    recordLastingDelays(1000, new Delay(6, 5));
-    assertThat(table.listLeafIds()).containsExactly(6L);
-  }
-
-  @Test
-  void soleAccuserIsReplacedByANodeThatIsLateItself() {
-    table.setSendersThrottled(true);
-    recordLastingDelays(0, new Delay(6, 5));
-    recordLateNodes(500, 7);
-
-    assertThat(table.listLeafIds()).containsExactly(7L);
-  }
-
-  @Test
-  void soleAccuserIsReplacedByAParentWithSeveralAccusers() {
-    table.setSendersThrottled(true);
-    recordLastingDelays(0, new Delay(6, 5));
-    recordDelays(500, List.of(new Delay(7, 4), new Delay(8, 4)));
-
-    assertThat(table.listLeafIds()).containsExactly(4L);
-  }
-
-  @Test
-  void soleAccuserIsNotReplacedByAnotherSoleAccuser() {
-    table.setSendersThrottled(true);
-    recordLastingDelays(0, new Delay(6, 5));
-    recordLastingDelays(500, new Delay(8, 7), new Delay(6, 5));
-
-    assertThat(table.listLeafIds()).containsExactly(6L);
-  }
-
-  @Test
-  void soleAccuserIsNotReplacedWhileItIsANewLeafOrLateItself() {
-    table.setSendersThrottled(true);
-    for (long millis = 0; millis < 200; millis += 10) {
-      recordDelays(millis, List.of(new Delay(6, 5)));
-    }
-    recordLateNodes(200, 7);
-    assertThat(table.listLeafIds()).containsExactly(6L);
-
-    recordLateNodes(400, 6);
-    recordLateNodes(600, 7);
-    assertThat(table.listLeafIds()).containsExactly(6L);
+    assertThat(table.listLeafIds()).containsExactly(9L, 8L, 7L, 6L, 5L);
   }
 
   @Test
@@ -104,15 +64,15 @@ class LeafTableTest {
   @Test
   void leafThatIsLateAgainSoonStaysTwiceAsLong() {
     recordLateNodes(0, 2);
-    assertThat(listLeavesAt(1900)).containsExactly(2L);
-    assertThat(listLeavesAt(2100)).isEmpty();
+    assertThat(listLeavesAt(230)).containsExactly(2L);
+    assertThat(listLeavesAt(250)).isEmpty();
 
-    recordLateNodes(2200, 2);
-    assertThat(listLeavesAt(6100)).containsExactly(2L);
-    assertThat(listLeavesAt(6300)).isEmpty();
+    recordLateNodes(400, 2);
+    assertThat(listLeavesAt(870)).containsExactly(2L);
+    assertThat(listLeavesAt(890)).isEmpty();
 
     recordLateNodes(20_000, 2);
-    assertThat(listLeavesAt(22_100)).isEmpty();
+    assertThat(listLeavesAt(20_250)).isEmpty();
   }
 
   private List<Long> listLeavesAt(long millis) {
