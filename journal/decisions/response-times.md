@@ -58,4 +58,4 @@ The long hold now belongs to the demotion.
 - A slow disk is not measured. A minority of slow disks delays nobody, and a stalled one is replaced by the older rule.
 - With 60% of each 20 ms, a lightly loaded node responds in about 3 ms, which is within the limit.
 - When all hosts are short of CPU time and the leader's own work makes it three times slower than the others, leaders do change. Five members in one JVM on an oversubscribed machine did so
-  every few seconds. The minimum term doubles for that case.
+  every few seconds, with a factor of two. The minimum term doubles for that case.
