@@ -18,7 +18,10 @@ import org.baton.simulator.cost.Host;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Five hosts can have one leaf, and one demoted node. The link from host 1 to host 3 has a delay of 150 ms. */
+/**
+ * Five hosts can have one leaf, and one demoted node. The link from host 1 to host 3 has a delay of
+ * 150 ms.
+ */
 class DelayedLinkLeafTest {
   private static final int HOST_COUNT = 5;
   private static final int SLOW_HOST_INDEX = HOST_COUNT - 1;

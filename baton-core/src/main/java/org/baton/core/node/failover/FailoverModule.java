@@ -3,8 +3,8 @@ package org.baton.core.node.failover;
 import static java.util.Objects.requireNonNull;
 
 import org.baton.core.node.response.ResponseMonitor;
-import org.baton.core.service.ResponseTimes;
 import org.baton.core.service.Group;
+import org.baton.core.service.ResponseTimes;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
@@ -39,8 +39,7 @@ public final class FailoverModule implements ProtocolModule, Group.Events {
     this.rosterChanges = local.counters().register("roster_changes");
     context.subscribe(Group.SERVICE, this);
     context.subscribe(
-        ResponseTimes.SERVICE,
-        () -> rolePolicy.replaceSlowLeader(epoch, requireNonNull(roster)));
+        ResponseTimes.SERVICE, () -> rolePolicy.replaceSlowLeader(epoch, requireNonNull(roster)));
   }
 
   @Override

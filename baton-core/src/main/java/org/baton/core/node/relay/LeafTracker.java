@@ -2,7 +2,6 @@ package org.baton.core.node.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import org.baton.core.service.Flow;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +13,7 @@ import org.baton.api.Roles;
 import org.baton.core.node.leaf.Delay;
 import org.baton.core.node.leaf.LeafTable;
 import org.baton.core.node.relay.RelayMessage.LeafList;
+import org.baton.core.service.Flow;
 import org.baton.core.service.Leaves;
 import org.baton.core.system.Counters;
 import org.baton.core.text.PlainTextLogger;

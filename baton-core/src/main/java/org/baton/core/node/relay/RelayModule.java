@@ -71,8 +71,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
         new ChildMonitor(
             context, timeout, delays -> channel.send(proposer, new RelayMessage.Delays(delays)));
     this.leaves =
-        new LeafTracker(
-            context, local.counters(), this::updateGroups, this::sendLeafList);
+        new LeafTracker(context, local.counters(), this::updateGroups, this::sendLeafList);
     this.relayedSlots = local.counters().register("slots_relayed");
     context.subscribe(SlotExchange.SERVICE, this);
     context.subscribe(Group.SERVICE, this);

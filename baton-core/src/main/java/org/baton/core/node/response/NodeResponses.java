@@ -61,7 +61,8 @@ final class NodeResponses {
   void updateResponseTime(long nowNanos) {
     long[] nanos =
         samples.stream()
-            .mapToLong(it -> it.responseNanos == UNANSWERED ? nowNanos - it.sentNanos : it.responseNanos)
+            .mapToLong(
+                it -> it.responseNanos == UNANSWERED ? nowNanos - it.sentNanos : it.responseNanos)
             .sorted()
             .toArray();
     int index = nanos.length - 1 - SAMPLE_COUNT / 4;

@@ -1,13 +1,11 @@
 package org.baton.core.node.response;
 
-import org.baton.spi.service.Timer;
-import org.baton.spi.service.Clock;
-import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.baton.api.Peer;
 import org.baton.core.node.response.ResponseMessage.Answer;
 import org.baton.core.node.response.ResponseMessage.Probe;
@@ -16,6 +14,8 @@ import org.baton.core.service.Lanes;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.BlockId;
 import org.baton.spi.service.Channel;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Timer;
 
 /** Answers each {@link Probe} as soon as this node meets its condition. */
 final class ProbeResponder {
@@ -31,7 +31,11 @@ final class ProbeResponder {
   private long timerDelayNanos;
 
   /** A timer may expire one {@code batchInterval} late. */
-  ProbeResponder(ModuleContext context, Channel<ResponseMessage> channel, LongSupplier randomDelay, Duration batchInterval) {
+  ProbeResponder(
+      ModuleContext context,
+      Channel<ResponseMessage> channel,
+      LongSupplier randomDelay,
+      Duration batchInterval) {
     this.clock = context.require(Clock.SERVICE);
     this.group = context.require(Group.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);

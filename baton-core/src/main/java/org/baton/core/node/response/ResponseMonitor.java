@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Provides {@link ResponseTimes}. While messages flow, each coordinator probes in rounds, at random
- * intervals so that no periodic pause escapes them. A probe names the blocks that the coordinator held
- * at its previous round, which a healthy node has received since.
+ * intervals so that no periodic pause escapes them. A probe names the blocks that the coordinator
+ * held at its previous round, which a healthy node has received since.
  */
 public final class ResponseMonitor implements ResponseTimes, Group.Events {
   private static final long MEAN_INTERVAL_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos();
@@ -83,7 +83,8 @@ public final class ResponseMonitor implements ResponseTimes, Group.Events {
     this.events = context.getNotifier(ResponseTimes.SERVICE);
     this.channel =
         new Channel<>(context, ChannelIds.RESPONSE_PROBES, ResponseMessage.class, this::onMessage);
-    this.responder = new ProbeResponder(context, channel, this::drawInterval, local.config().batchInterval());
+    this.responder =
+        new ProbeResponder(context, channel, this::drawInterval, local.config().batchInterval());
     this.table = new ResponseTable(self);
     this.roundTimer = new Timer(context, this::runRound);
     this.idleTimer = new Timer(context, this::scheduleRound);
@@ -211,7 +212,9 @@ public final class ResponseMonitor implements ResponseTimes, Group.Events {
     long executedSlot =
         recentSlots.size() > EXECUTION_ROUNDS ? recentSlots.removeFirst() : recentSlots.getFirst();
     long slowLeaderId = slowNodes.contains(current.getLeader()) ? current.getLeader().id() : 0;
-    channel.send(destinations, new Probe(nowNanos, executedSlot, previousCut, getMedianNanos(), slowLeaderId));
+    channel.send(
+        destinations,
+        new Probe(nowNanos, executedSlot, previousCut, getMedianNanos(), slowLeaderId));
   }
 
   private void onMessage(Peer source, ResponseMessage message) {

@@ -3,8 +3,6 @@ package org.baton.core.node.response;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import org.slf4j.Logger;
-import org.baton.core.text.PlainTextLogger;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -12,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.baton.api.Peer;
+import org.baton.core.text.PlainTextLogger;
+import org.slf4j.Logger;
 
 /**
  * Compares each node with the median of the observer's peers. The observer's own slowness or

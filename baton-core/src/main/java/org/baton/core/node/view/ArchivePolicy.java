@@ -2,8 +2,6 @@ package org.baton.core.node.view;
 
 import static org.baton.core.state.DurableView.hasMajority;
 
-import org.baton.core.timing.TimingConfig;
-import org.baton.core.service.ResponseTimes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -21,12 +19,14 @@ import org.baton.core.service.Archives;
 import org.baton.core.service.DiskStatus;
 import org.baton.core.service.ObservedMember;
 import org.baton.core.service.PeerLiveness;
+import org.baton.core.service.ResponseTimes;
 import org.baton.core.service.Statuses;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 
 /** Decides which members archive, and when they replace the current archive members. */

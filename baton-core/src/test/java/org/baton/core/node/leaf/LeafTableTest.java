@@ -3,10 +3,10 @@ package org.baton.core.node.leaf;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.baton.api.Roles;
-import org.baton.api.Peer;
 import java.util.Arrays;
 import java.util.List;
+import org.baton.api.Peer;
+import org.baton.api.Roles;
 import org.baton.core.StubContext;
 import org.baton.spi.Roster;
 import org.junit.jupiter.api.Test;
