@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Member;
+import org.baton.api.Termination;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -66,6 +67,17 @@ class InspectionCommandsTest extends AdminTestBase {
 
     assertThat(run("send", "text").assertExitCode(1).output()).startsWith("refused: b#");
     assertThat(members.getFirst().offer(ByteBuffer.allocate(0))).isEqualTo(1);
+  }
+
+  @Test
+  void onlyAnOperatorShutsTheGroupDown() {
+    run("shutdown", "--identity=member").assertExitCode(3);
+    run("send", "order").assertExitCode(0);
+
+    assertThat(run("shutdown").assertExitCode(0).output()).contains("stopped after index 1");
+
+    assertThat(members)
+        .allMatch(it -> it.whenTerminated().join().cause() == Termination.Cause.SHUT_DOWN);
   }
 
   @Test

@@ -78,7 +78,10 @@ final class DelegateTest {
           assertThat(cluster.sumCounter("recoveries_opened")).isZero();
           assertThat(creator.getApplication().getView()).isEqualTo(view);
           assertThat(cluster.listActive())
-              .extracting(it -> it.getProcess().getRetainedBytes())
+              .extracting(
+                  it ->
+                      it.getProcess().getRetainedBytes()
+                          - it.getStatus().counters().get("history_memory_bytes"))
               .containsOnly(0L);
           assertThat(
                   cluster

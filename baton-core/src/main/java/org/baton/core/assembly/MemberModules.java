@@ -18,6 +18,7 @@ import org.baton.core.member.history.HistoryModule;
 import org.baton.core.member.join.Admission;
 import org.baton.core.member.join.JoinClient;
 import org.baton.core.member.join.RemovalModule;
+import org.baton.core.member.lifecycle.GroupShutdown;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.restart.RestartModule;
 import org.baton.core.member.restart.Startup;
@@ -44,6 +45,7 @@ record MemberModules(
     HistoryModule history,
     RestartModule restart,
     RemovalModule removal,
+    GroupShutdown shutdown,
     DiagnosticsModule diagnostics) {
 
   static MemberModules install(
@@ -164,6 +166,9 @@ record MemberModules(
         history,
         restart,
         removal,
+        stack.install(
+            FixedModule.SHUTDOWN,
+            context -> new GroupShutdown(context, lifecycle, archive::onLeft)),
         diagnostics);
   }
 

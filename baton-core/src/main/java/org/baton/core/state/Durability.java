@@ -32,7 +32,7 @@ public record Durability(
 
   public static Durability createProvisional(
       int archiveSize, Optional<Restart> restart, ViewRecord record) {
-    ViewRecord first = archiveSize == 1 ? record : record.requireSecondCopy();
+    ViewRecord first = record.withSecondCopy(archiveSize != 1);
     return new Durability(archiveSize, restart, false, first, false, List.of());
   }
 
@@ -82,7 +82,7 @@ public record Durability(
             && other.views().stream().anyMatch(exceedsRecoveredIndex));
   }
 
-  /** Tells whether the last member has left, so that this generation gets no further view. */
+  /** Tells whether the last member has left or the group has stopped, so that no view follows. */
   public boolean isSealed() {
     return established && !record.soleVoters().isUnsealed();
   }

@@ -9,6 +9,7 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.member.delivery.DeliveryQueue;
+import org.baton.core.member.delivery.SlotBacklog;
 import org.baton.core.member.send.GuardedFuture;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.send.SharedFuture;
@@ -50,6 +51,7 @@ public final class Lifecycle {
   private final AtomicReference<@Nullable Termination> termination = new AtomicReference<>();
   private final ResumableSteps terminationSteps = new ResumableSteps();
   private volatile boolean hasDeliveredFirstView;
+  private volatile boolean isShuttingDown;
 
   public Lifecycle(LocalMember local, SendQueue sendQueue, DeliveryQueue deliveryQueue) {
     this.self = local.self();
@@ -164,7 +166,7 @@ public final class Lifecycle {
     var cause = new Termination(Termination.Cause.CLOSED, "close() was called");
     abort(cause);
     Termination requested = termination.get();
-    if (requested != null && requested.cause() == Termination.Cause.LEFT) {
+    if (requested != null && isOrderly(requested)) {
       // A callback that hangs must not keep this future incomplete.
       completeLeave(Objects.requireNonNullElse(deliveryQueue.getReportedCause(), cause));
     }
@@ -175,17 +177,39 @@ public final class Lifecycle {
     requestTermination(cause);
   }
 
+  /** Refuses new sends. From now on, the group ends this member without asking for a rejoin. */
+  void beginShutdown() {
+    sendQueue.close();
+
+    isShuttingDown = true;
+  }
+
+  public boolean isShuttingDown() {
+    return isShuttingDown;
+  }
+
   /**
-   * Terminates by the protocol's decision, after the queued slots are delivered. A member that has
-   * left first keeps running for as long as its application may need the history.
+   * Terminates by the protocol's decision, after the queued slots are delivered. After an orderly
+   * end, the member first keeps running for as long as its application may need the history.
    */
-  public void depart(Termination cause) {
-    if (cause.cause() == Termination.Cause.LEFT
-        && deliveryQueue
-            .getBacklog()
-            .tryDeferLeave(() -> executeOnProtocolThread(() -> depart(cause)))) {
+  public void depart(Termination decided) {
+    SlotBacklog backlog = deliveryQueue.getBacklog();
+    // A group that has shut down writes nothing more, so its log keeps the queued slots.
+    if (isOrderly(decided)
+        && (!isShuttingDown || backlog.hasGap())
+        && backlog.tryDeferLeave(() -> executeOnProtocolThread(() -> depart(decided)))) {
       return;
     }
+    if (isShuttingDown && decided.shouldRejoin()) {
+      completeLeave(decided);
+    }
+    Termination cause =
+        isShuttingDown && (decided.shouldRejoin() || decided.cause() == Termination.Cause.LEFT)
+            ? new Termination(
+                Termination.Cause.SHUT_DOWN,
+                "it ended before the group's shutdown was complete: " + decided.detail())
+            : decided;
+
     if (termination.get() == null) {
       LOG.info("{} terminates as {}: {}", self, cause.cause(), cause.detail());
     }
@@ -236,7 +260,7 @@ public final class Lifecycle {
   private void failFutures(Termination cause, IllegalStateException error) {
     completeFuture(() -> joined.completeExceptionally(error));
     completeFuture(() -> terminated.complete(error));
-    if (cause.cause() != Termination.Cause.LEFT) {
+    if (!isOrderly(cause)) {
       completeFuture(() -> left.completeExceptionally(error));
     }
   }
@@ -245,11 +269,15 @@ public final class Lifecycle {
     if (left.isDone()) {
       return;
     }
-    if (cause.cause() == Termination.Cause.LEFT) {
+    if (isOrderly(cause)) {
       completeFuture(() -> left.complete(null));
     } else {
       completeFuture(() -> left.completeExceptionally(createError(cause)));
     }
+  }
+
+  private static boolean isOrderly(Termination end) {
+    return end.cause() == Termination.Cause.LEFT || end.cause() == Termination.Cause.SHUT_DOWN;
   }
 
   private IllegalStateException createError(Termination cause) {
