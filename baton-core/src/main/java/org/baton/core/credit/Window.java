@@ -51,7 +51,7 @@ public final class Window {
     idleCost = (double) Math.max(MIN_COST, voterCount * idleCostPerVoter);
   }
 
-  /** Every node holds the whole window, and leaves the rest of its memory to laggards. */
+  /** Every node holds the whole window, beside the slots that are not stable yet. */
   public void setRetentionBytes(long retentionBytes) {
     maxCost = retentionBytes / 2;
   }

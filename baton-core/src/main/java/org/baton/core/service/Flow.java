@@ -23,12 +23,6 @@ public interface Flow {
   /** Takes a voter's status, on a coordinator. */
   void recordProgress(long memberId, VoterProgress progress);
 
-  /**
-   * On the leader, returns why a learner is evicted if it, or its node at {@code executedSlot},
-   * retains too much memory.
-   */
-  Optional<String> findExcessRetention(long executedSlot, long asOfNanos);
-
   /** On the leader, returns the voters that lag too far to stay in the group. */
   List<Removal> listLagRemovals();
 

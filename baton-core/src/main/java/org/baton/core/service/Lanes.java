@@ -95,16 +95,14 @@ public interface Lanes {
    * @param receivedCount the blocks of other writers that arrived by any means
    * @param pushedCount those that a multicast module delivered, even if after a repair
    * @param storedBytes the size of all blocks, including released ones
-   * @param unstableBytes the part of {@code retainedBytes} that some node has not executed
+   * @param retainedBytes the size of the blocks in the store, without its tail for repairs
    */
   record Statistics(
       long writtenPosition,
       long receivedCount,
       long pushedCount,
       long storedBytes,
-      long retainedBytes,
-      long unstableBytes,
-      long unstableBlockCount) {}
+      long retainedBytes) {}
 
   /** The notifications. */
   interface Events {

@@ -42,14 +42,8 @@ public interface NodeMembers {
    */
   long getReleasedSlot();
 
-  /** Returns the length of the node's log from its oldest block that is not stable. */
-  long getUnstableLogBytes();
-
   /** Returns the size of the undurable blocks that the node's log can hold, or Long.MAX_VALUE. */
   long getMaxUndurableBytes();
-
-  /** Returns how much this node may retain for the nodes that lag. */
-  Footprint getRetentionLimit();
 
   /** Tells whether the delegate is known to be this node's only voter in {@code epoch}. */
   boolean isDelegateSoleVoter(long epoch);

@@ -9,6 +9,7 @@ import org.baton.spi.service.Round;
  * What a node tells each coordinator that probes it.
  *
  * @param stableSlot see {@link Group#getStableSlot}
+ * @param retentionBytes the setting of its delegate
  * @param writtenPosition the last block of the node's own lane
  * @param maxUndurableBytes see {@link NodeMembers#getMaxUndurableBytes}
  * @param multicastFailing the node's blocks or runs have lately moved by repair alone
@@ -28,7 +29,7 @@ public record Status(
     long durableSlot,
     long writtenPosition,
     long retainedBytes,
-    Retention retention,
+    long retentionBytes,
     long maxUndurableBytes,
     boolean runsCurrentModules,
     boolean multicastFailing,

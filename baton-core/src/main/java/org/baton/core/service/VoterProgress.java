@@ -6,7 +6,7 @@ package org.baton.core.service;
  * @param consumedSlot {@code executedSlot}, if its application has consumed all durable slots
  * @param executedSlot the last slot that its node has executed
  * @param retainedBytes the size of the blocks that its node holds
- * @param retention that of its node
+ * @param retentionBytes how much its node can hold of the slots that are not durable
  */
 public record VoterProgress(
     long consumedSlot,
@@ -14,4 +14,4 @@ public record VoterProgress(
     long snapshotDelayNanos,
     long executedSlot,
     long retainedBytes,
-    Retention retention) {}
+    long retentionBytes) {}

@@ -97,7 +97,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private long pushedCount;
   private long storedBytes;
   private long retainedBytes;
-  private long stableBytes;
+  
   private long unorderedOwnBytes;
 
   /**
@@ -274,7 +274,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     Block block = entry.block;
     tail.addBlock(slotIndex, entry);
     stableBlocks.add(new StableBlock(slotIndex, block));
-    stableBytes += block.getByteCount();
+    
     if (lane.isClosedAndEmpty()) {
       lanes.remove(id.writerId());
     }
@@ -284,7 +284,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public void releaseStableBlocks(long slotIndex) {
     while (!stableBlocks.isEmpty() && stableBlocks.element().slotIndex() <= slotIndex) {
       Block block = stableBlocks.remove().block();
-      stableBytes -= block.getByteCount();
+      
       retainedBytes -= block.getByteCount();
       block.release();
     }
@@ -366,18 +366,12 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   @Override
   public Statistics getStatistics() {
-    long unstableBlockCount = 0;
-    for (Lane lane : lanes.values()) {
-      unstableBlockCount += lane.getBlockCount();
-    }
     return new Statistics(
         writer.getWrittenPosition(),
         receivedCount,
         pushedCount,
         storedBytes,
-        retainedBytes,
-        retainedBytes - stableBytes,
-        unstableBlockCount);
+        retainedBytes);
   }
 
   @Override

@@ -186,10 +186,6 @@ final class Lane implements RepairableLane {
     return byteCount;
   }
 
-  int getBlockCount() {
-    return entries.size();
-  }
-
   boolean isClosedAndEmpty() {
     return closed && entries.isEmpty();
   }

@@ -114,11 +114,6 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   }
 
   @Override
-  public Optional<String> findExcessRetention(long executedSlot, long asOfNanos) {
-    return lagPolicy.findExcessRetention(executedSlot, asOfNanos);
-  }
-
-  @Override
   public List<Removal> listLagRemovals() {
     return lagRemovals;
   }

@@ -14,7 +14,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.service.Flow;
-import org.baton.core.service.Retention;
 import org.baton.core.service.VoterProgress;
 import org.baton.core.state.Removal;
 import org.baton.core.timing.TimingConfig;
@@ -23,8 +22,7 @@ import org.baton.core.timing.TimingConfig;
  * Decides about the voters that the pace has left behind. One is evicted if it consumes nothing, or
  * is about to need messages that are no longer retained. One that falls out of the history consumes
  * nothing.
- *
- * <p>A node's lag counts against the limits of every node, because they all retain its blocks.
+ 
  */
 final class LagPolicy {
   private static final long MAX_STALL_NANOS = TimingConfig.DEFAULT.getProgressTimeoutNanos();
@@ -37,7 +35,7 @@ final class LagPolicy {
   private static final long MIN_EVICTION_LAG_NANOS =
       2 * TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
 
-  /** Senders wait once a usage exceeds 1, so an eviction starts earlier. */
+  /** A voter is evicted once it lags by this part of the history in memory. */
   private static final double EVICTION_USAGE = 0.75;
 
   /** {@code awaitedIds} are the voters that the pace must not skip. */
@@ -81,9 +79,6 @@ final class LagPolicy {
 
   /** When the log was last stalled, or most voters lagged. Lag until then evicts nobody. */
   private long groupLagNanos = Long.MIN_VALUE / 2;
-
-  /** The nodes that retain enough for a lagging one to matter, as of the last assessment. */
-  private List<Retention> retentions = List.of();
 
   LagPolicy(long historyBytes) {
     this.historyBytes = historyBytes;
@@ -168,15 +163,9 @@ final class LagPolicy {
     voters.values().removeIf(voter -> nowNanos - voter.reportNanos > MIN_EVICTION_LAG_NANOS);
     retentionBytes =
         voters.values().stream()
-            .mapToLong(it -> it.report.retention().limitBytes())
+            .mapToLong(it -> it.report.retentionBytes())
             .min()
             .orElse(Long.MAX_VALUE);
-    retentions =
-        voters.values().stream()
-            .map(it -> it.report.retention())
-            .filter(it -> it.usage() > EVICTION_USAGE / 2)
-            .distinct()
-            .toList();
     List<Removal> removals = new ArrayList<>();
     Set<Long> awaitedIds = new HashSet<>();
     int laggardCount = 0;
@@ -199,19 +188,13 @@ final class LagPolicy {
             "it lags by %d ms and %d bytes"
                 .formatted(NANOSECONDS.toMillis(lag.nanos()), lag.byteCount());
         removals.add(new Removal(entry.getKey(), false, reason));
-      } else {
-        findExcessRetention(report.executedSlot(), voter.reportNanos)
-            .ifPresent(reason -> removals.add(new Removal(entry.getKey(), false, reason)));
       }
-      double nodeUsage = computeNodeUsage(report.executedSlot());
-      double usage = Math.max(historyUsage, nodeUsage);
-      boolean hasHalfRate = 2 * lag.nanos() <= nowNanos - voter.caughtUpNanos;
+boolean hasHalfRate = 2 * lag.nanos() <= nowNanos - voter.caughtUpNanos;
       // A tolerated pause must not outlast a small history.
-      if (nodeUsage > 1
-          || (historyUsage > 0.5 && lagNanos < MIN_EVICTION_LAG_NANOS / 2)
+      if ((historyUsage > 0.5 && lagNanos < MIN_EVICTION_LAG_NANOS / 2)
           || (isOverloaded
               && hasHalfRate
-              && Math.max(timeFraction, usage / EVICTION_USAGE) > 0.5)) {
+              && Math.max(timeFraction, historyUsage / EVICTION_USAGE) > 0.5)) {
         awaitedIds.add(entry.getKey());
       }
     }
@@ -225,34 +208,4 @@ final class LagPolicy {
     return new Assessment(removals, awaitedIds);
   }
 
-  Optional<String> findExcessRetention(long executedSlot, long asOfNanos) {
-    if (asOfNanos - groupLagNanos <= MIN_EVICTION_LAG_NANOS) {
-      return Optional.empty();
-    }
-
-    long nodeLagNanos = getLag(executedSlot, asOfNanos).nanos();
-    double nodeUsage = computeNodeUsage(executedSlot);
-    return nodeLagNanos > MIN_EVICTION_LAG_NANOS && nodeUsage > EVICTION_USAGE
-        ? Optional.of(describeUsage(nodeLagNanos, nodeUsage, "a node's"))
-        : Optional.empty();
-  }
-
-  /**
-   * Returns the highest usage that a node at {@code executedSlot} causes, by its share of the
-   * retained slots.
-   */
-  private double computeNodeUsage(long executedSlot) {
-    long lastSlot = samples.isEmpty() ? 0 : samples.lastKey();
-    double usage = 0;
-    for (Retention retention : executedSlot < lastSlot ? retentions : List.<Retention>of()) {
-      long retainedCount = lastSlot - Math.min(retention.stableSlot(), executedSlot);
-      usage = Math.max(usage, retention.usage() * (lastSlot - executedSlot) / retainedCount);
-    }
-    return usage;
-  }
-
-  private static String describeUsage(long lagNanos, double usage, String owner) {
-    return "it lags by %d ms, which takes %.0f%% of %s limit on retentionBytes, the heap or shared memory"
-        .formatted(NANOSECONDS.toMillis(lagNanos), 100 * usage, owner);
-  }
 }

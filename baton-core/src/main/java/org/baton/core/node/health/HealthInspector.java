@@ -100,9 +100,6 @@ public final class HealthInspector {
         && member.getConsumedSlot() < member.nodeStatus().executedSlot()) {
       return Optional.of(MemberHealth.ThrottleCause.LAG);
     }
-    if (member.nodeStatus().retention().usage() > 1) {
-      return Optional.of(MemberHealth.ThrottleCause.RETENTION);
-    }
     return flow.isWaitingForArchives()
             && archives.listMemberIds(_ -> true).contains(member.report().memberId())
         ? Optional.of(MemberHealth.ThrottleCause.DISK)

@@ -44,7 +44,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
     this.channel =
         new RelayedChannel<>(context, ChannelIds.HEALTH, HealthMessage.class, this::onMessage);
     this.statuses = new StatusTable(context);
-    this.reporter = new StatusReporter(context, channel);
+    this.reporter = new StatusReporter(context, channel, local.config().retentionBytes());
     this.verifier = new SuspicionVerifier(channel);
     this.inspector = new HealthInspector(context, local, statuses);
     this.linkChecker = new LinkChecker(context, reporter::forgetMulticastFailures);
@@ -107,7 +107,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
                 report.snapshotDelayNanos(),
                 status.executedSlot(),
                 status.retainedBytes(),
-                status.retention()));
+                Math.min(status.retentionBytes(), status.maxUndurableBytes())));
       }
     }
     inspector.recordSuspicions(node, status);

@@ -10,7 +10,6 @@ import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.service.Archives;
-import org.baton.core.service.Footprint;
 import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
 import org.baton.core.service.Lanes;
@@ -20,7 +19,6 @@ import org.baton.core.service.NodeRequest;
 import org.baton.core.service.Outbox;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.Replacement;
-import org.baton.core.service.Retention;
 import org.baton.core.service.Status;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.GroupState;
@@ -40,7 +38,8 @@ final class StatusReporter implements FailureDetector.Events {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
   private static final int MAX_SUSPECT_IDS = 64;
 
-  private final NodeMembers members;
+  private final long retentionBytes;
+ private final NodeMembers members;
 
   private final Clock clock;
   private final Group group;
@@ -61,7 +60,8 @@ final class StatusReporter implements FailureDetector.Events {
   private long multicastInstallationId;
   private long lastNewsNanos;
 
-  StatusReporter(ModuleContext context, RelayedChannel<HealthMessage> channel) {
+  StatusReporter(ModuleContext context, RelayedChannel<HealthMessage> channel, long retentionBytes) {
+ this.retentionBytes = retentionBytes;
     this.members = context.require(NodeMembers.SERVICE);
     this.multicastGauge = new MulticastGauge(context);
     this.clock = context.require(Clock.SERVICE);
@@ -160,7 +160,7 @@ final class StatusReporter implements FailureDetector.Events {
         archives.getDurablePoint().position().slotIndex(),
         statistics.writtenPosition(),
         statistics.retainedBytes(),
-        measureRetention(statistics),
+        retentionBytes,
         members.getMaxUndurableBytes(),
         replacement.isRunningCurrentModules(),
         multicastGauge.isFailing() || outbox.dependsOnBypass(),
@@ -174,20 +174,6 @@ final class StatusReporter implements FailureDetector.Events {
             .toList(),
         members.listReports().stream().filter(this::isCurrent).toList(),
         liveness.listFailedFollowers());
-  }
-
-  private Retention measureRetention(Lanes.Statistics statistics) {
-    long heapBytes =
-        (group.getExecutedSlot() - group.getStableSlot()) * ExecutedSlot.HEAP_BYTES
-            + statistics.unstableBlockCount() * Block.HEAP_BYTES;
-    var footprint =
-        new Footprint(statistics.unstableBytes(), heapBytes, members.getUnstableLogBytes());
-    Footprint limit = members.getRetentionLimit();
-    // The log holds a block both with and without its compression.
-    return new Retention(
-        group.getStableSlot(),
-        footprint.computeUsage(limit),
-        Math.min(limit.storedBytes(), limit.logBytes() / 2));
   }
 
   private Map<Long, Long> collectSilences() {

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.baton.core.block.SealedRun;
 import org.baton.core.memory.MemberSlot;
 import org.baton.core.service.DelegatePort;
-import org.baton.core.service.Footprint;
 import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
 import org.baton.core.service.MemberReport;
@@ -188,21 +187,8 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
   }
 
   @Override
-  public long getUnstableLogBytes() {
-    return nodeLog.getWriter().getEnd() - nodeLog.getFirstBlockPosition();
-  }
-
-  @Override
   public long getMaxUndurableBytes() {
     return nodeLog.getMaxUndurableBytes();
-  }
-
-  @Override
-  public Footprint getRetentionLimit() {
-    Footprint limit = Footprint.computeLimit(local, nodeLog.getMemory());
-    return nodeLog.isEnabled()
-        ? limit
-        : new Footprint(limit.storedBytes(), limit.heapBytes(), Long.MAX_VALUE);
   }
 
   @Override

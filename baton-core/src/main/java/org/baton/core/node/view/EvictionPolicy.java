@@ -33,7 +33,7 @@ import org.baton.spi.service.Clock;
  */
 final class EvictionPolicy {
   private static final int MIN_OBSERVER_COUNT = 2;
-  private static final double MAX_JOINER_USAGE = 0.25;
+  
 
   /** The largest message needs this long on a link of 35 kB/s. */
   private static final long MAX_ORDERING_STALL_NANOS =
@@ -84,7 +84,7 @@ final class EvictionPolicy {
       Observers observers = entry.getValue();
       long silenceNanos = liveness.getSilenceNanos(node);
       long maxSilenceNanos = Math.max(silenceNanos, observers.maxSilenceNanos);
-      if (isStartingJoiner(node, maxSilenceNanos, roster, reports)) {
+      if (isStartingJoiner(node, maxSilenceNanos, roster)) {
         continue;
       }
       // The second condition ends the resignations if no node reaches all others.
@@ -167,14 +167,14 @@ final class EvictionPolicy {
 
   /**
    * A cold JVM can be silent for seconds. A node without voters is in no view, so no deadline
-   * applies to it, as long as the others can easily retain its backlog.
+   * applies to it.
    */
   private boolean isStartingJoiner(
-      Peer node, long silenceNanos, Roster roster, Map<Peer, Status> reports) {
-    return !roster.isVoter(node.id())
+      Peer node, long silenceNanos, Roster roster) {
+ return !roster.isVoter(node.id())
         && !liveness.isDown(node)
         && silenceNanos < liveness.getTiming().getProgressTimeoutNanos()
-        && reports.values().stream().allMatch(it -> it.retention().usage() < MAX_JOINER_USAGE);
+        ;
   }
 
   private EvictionTiming getEvictionTiming() {

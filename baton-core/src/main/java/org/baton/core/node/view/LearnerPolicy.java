@@ -112,14 +112,8 @@ final class LearnerPolicy {
   /** A learner consumes nothing until its snapshot arrives, so that wait is limited by size. */
   private Optional<Removal> findRemoval(ObservedMember learner) {
     long memberId = learner.report().memberId();
-    Status status = learner.nodeStatus();
     if (learner.isLeaving()) {
       return Optional.of(new Removal(memberId, true, "it left"));
-    }
-    Optional<String> excess =
-        flow.findExcessRetention(status.executedSlot(), learner.receivedNanos());
-    if (excess.isPresent()) {
-      return Optional.of(new Removal(memberId, false, excess.get()));
     }
     if (Math.min(updateProgress(learner).getStallNanos(), getLagNanos(learner))
         > TIMING.getProgressTimeoutNanos()) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.baton.api.Peer;
-import org.baton.core.service.Retention;
 import org.baton.core.service.VoterProgress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -20,9 +19,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 @EnumSource(LagPolicyTest.Laggard.class)
 class LagPolicyTest {
   enum Laggard {
-    /** All nodes retain the slots that it has not executed. */
+    /** It consumes each slot when its node executes it. */
     NODE,
-    /** Its node executes every slot, and only its own member retains them. */
+    /** Its node executes every slot in time. */
     APPLICATION
   }
 
@@ -62,7 +61,7 @@ class LagPolicyTest {
 
   @Test
   void pauseThatFillsTheSmallestRetentionDelaysSendersAndEvictsNobody() {
-    limitRetentionForLaggard(5000);
+    historyBytes = 5000;
 
     assertThat(assessAfter(1, 0, 1)).isEqualTo(new LagPolicy.Assessment(List.of(), Set.of(1L)));
   }
@@ -70,7 +69,7 @@ class LagPolicyTest {
   @ParameterizedTest
   @CsvSource({"14, 0", "16, 1"})
   void evictsAtThreeQuartersOfTheRetentionBeforeSendersWait(int seconds, int expectedCount) {
-    limitRetentionForLaggard(100_000);
+    historyBytes = 100_000;
 
     LagPolicy.Assessment assessment = assessAfter(1, 50, seconds);
 
@@ -79,17 +78,10 @@ class LagPolicyTest {
   }
 
   @Test
-  void retentionOfAnotherVoterLimitsOnlyALaggingNode() {
+  void retentionOfAnotherVoterEvictsNoLaggard() {
     lastVoterRetentionBytes = 5000;
 
-    assertThat(assessAfter(1, 50, 20).removals()).hasSize(laggard == Laggard.NODE ? 1 : 0);
-  }
-
-  private void limitRetentionForLaggard(long byteCount) {
-    switch (laggard) {
-      case NODE -> lastVoterRetentionBytes = byteCount;
-      case APPLICATION -> historyBytes = byteCount;
-    }
+    assertThat(assessAfter(1, 50, 20).removals()).isEmpty();
   }
 
   private LagPolicy.Assessment assessAfter(int slowCount, int ratePercent, int seconds) {
@@ -116,7 +108,7 @@ class LagPolicyTest {
     long index = slot * (isSlow ? ratePercent : 100);
     long consumedSlot = index / 100;
     long executedSlot = laggard == Laggard.NODE ? consumedSlot : slot;
-    long stableSlot = laggard == Laggard.NODE ? slot * ratePercent / 100 : slot;
+    
     long limitBytes = id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
 
     return new VoterProgress(
@@ -124,7 +116,6 @@ class LagPolicyTest {
         index,
         0,
         executedSlot,
-        1000 * (slot - stableSlot),
-        new Retention(stableSlot, 1000.0 * (slot - stableSlot) / limitBytes, limitBytes));
+        1000 * (slot - executedSlot), limitBytes);
   }
 }
