@@ -437,7 +437,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       // Every block of a former voter counts as ordered.
       Lane lane =
           lanes.computeIfAbsent(block.getId().writerId(), id -> new Lane(id, Long.MAX_VALUE));
-      if (lane.getWriterId() == self.id() && lane.isMissing(block.getId().sequence())) {
+      if (lane.find(block.getId().sequence()) != null) {
+        block.release();
+      } else if (lane.getWriterId() == self.id() && lane.isMissing(block.getId().sequence())) {
         onWritten(block);
       } else {
         store(lane, block);

@@ -28,7 +28,7 @@ public record ReplicatedModules(
    * Continues the execution at {@code snapshot}, after a takeover or a skip. The caller restores
    * the log next.
    *
-   * @param blocks those that the store lacks, which then owns them
+   * @param blocks the store takes ownership of them
    */
   public void restore(NodeSnapshot snapshot, Roster roster, List<Block> blocks) {
     SavedExecution execution = snapshot.results().execution();

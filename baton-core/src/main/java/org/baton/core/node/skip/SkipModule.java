@@ -1,5 +1,6 @@
 package org.baton.core.node.skip;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
@@ -223,23 +224,28 @@ public final class SkipModule implements ProtocolModule, Group.Events {
 
   private boolean tryInstall(SnapshotTransfer.Content content) {
     List<Block> blocks =
-        content.blocks().stream().map(it -> Block.parseCopy(ByteBuffer.wrap(it))).toList();
+        content.blocks().stream().map(this::parseBlock).toList();
     if (!modules.store().tryLogBlocks(blocks)) {
+      blocks.forEach(Block::release);
       return false;
     }
     NodeSnapshot snapshot = content.snapshot();
     Roster roster = snapshot.state().state().createRoster(self);
     setStableSnapshot(snapshot);
-    modules.restore(
-        snapshot,
-        roster,
-        blocks.stream()
-            .filter(block -> modules.store().findBlock(block.getId()) == null)
-            .map(block -> block.copyWithId(block.getId(), allocator))
-            .toList());
-    Position position = snapshot.results().execution().position();
+    modules.restore(snapshot, roster, blocks);
+Position position = snapshot.results().execution().position();
     modules.log().skipTo(position, snapshot.state().epochStart(), roster);
     return true;
+  }
+
+  /** A decompressor needs a buffer of the same kind as the node's log. */
+  private Block parseBlock(byte[] bytes) {
+    ByteBuf buffer = allocator.buffer(bytes.length, bytes.length).writeBytes(bytes);
+    try {
+      return Block.parse(buffer);
+    } finally {
+      buffer.release();
+    }
   }
 
   /** A learner's first snapshot need not be stable. It is promoted only once it is. */
