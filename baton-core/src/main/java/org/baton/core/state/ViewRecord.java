@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,6 +34,8 @@ public record ViewRecord(
     SoleVoters soleVoters) {
   private static final int MAX_FORMER_ARCHIVE_COUNT = 32;
   private static final int MAX_DEPARTED_COUNT = 256;
+  private static final Pattern LOOPBACK =
+      Pattern.compile("(?i)(localhost|127\\.[\\d.]+|\\[::1])(:\\d+)?");
 
   /** Orders the records of one group. */
   public record Version(long generation, long revision) {
@@ -95,6 +98,21 @@ public record ViewRecord(
         .filter(it -> soleVoters.needsSecondCopy() && it.archiveMembers().size() == 1)
         .filter(it -> it.voters().size() == 2)
         .map(it -> it.voters().getLast());
+  }
+
+  /**
+   * Returns the host that has all of a view's several voters, and so may be restored from an old
+   * copy as a whole. A group on loopback, or with one archive, accepts that.
+   */
+  public Optional<String> findSingleHost() {
+    return views.stream()
+        .map(DurableView::voters)
+        .filter(voters -> soleVoters.needsSecondCopy() && voters.size() > 1)
+        .filter(voters -> voters.stream().map(Peer::host).distinct().count() == 1)
+        .map(List::getFirst)
+        .filter(it -> Stream.of(it.host(), it.address()).noneMatch(LOOPBACK.asMatchPredicate()))
+        .map(Peer::host)
+        .findFirst();
   }
 
   private boolean isOwnView(DurableView view) {

@@ -116,7 +116,7 @@ public record ClusterSettings(
     MemberConfig.Builder builder =
         MemberConfig.builder("simulation", SimulatedNetwork.getAddress(nodeIndex))
             .name("m" + nodeIndex)
-            .host("host" + nodeIndex % hostCount)
+            .host(hostCount == 1 ? "localhost" : "host" + nodeIndex % hostCount)
             .seeds(seeds)
             .sendBufferBytes(sendBufferBytes)
             .retentionBytes(retentionBytes)

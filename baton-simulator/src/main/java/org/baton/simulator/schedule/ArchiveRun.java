@@ -1,5 +1,6 @@
 package org.baton.simulator.schedule;
 
+import org.baton.core.state.ViewRecord;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -306,13 +307,17 @@ final class ArchiveRun {
     }
   }
 
-  /** Tells whether a view of one was not sealed, and the directories have all of its messages. */
+  /** Tells whether a view was on one host or an unsealed one of one member, and the directories have all of its messages. */
   private boolean isLosslessForceDue(SimulatedMember founder) {
     long lastIndex = founder.getStatus().archive().pendingRestart().orElseThrow().longestIndex();
+    Optional<ViewRecord> record = FaultyDirectory.findHighestRecord(cluster);
     List<Peer> soleVoters =
-        FaultyDirectory.findHighestRecord(cluster)
+        record
+            .filter(it -> it.findSingleHost().isPresent())
+            .map(ViewRecord::listVoters)
+            .or(() -> record
             .filter(it -> it.soleVoters().isUnsealed() || it.formerArchiveMembers().isEmpty())
-            .map(FaultyDirectory::listSoleVoters)
+            .map(FaultyDirectory::listSoleVoters))
             .orElse(List.of());
     return archive.memberCount() != 1
         && !soleVoters.isEmpty()

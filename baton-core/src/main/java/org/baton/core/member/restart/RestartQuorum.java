@@ -33,6 +33,7 @@ record RestartQuorum(
     return findConflict()
         .or(this::findDivergence)
         .or(this::findUnsealedView)
+        .or(this::findSingleHostView)
         .or(this::findMissingVoters)
         .or(this::findMissingArchives)
         .or(this::findMissingHistory)
@@ -143,6 +144,15 @@ record RestartQuorum(
         ? Optional.of(
             "the last view had one member, and no second copy shows that no later view followed it; start every member that may have joined since, and force the restart if this message remains")
         : Optional.empty();
+  }
+
+  private Optional<String> findSingleHostView() {
+    return table
+        .getRecord()
+        .findSingleHost()
+        .map(
+            "the last view was entirely on the host %s, whose directories equal old copies from before members of other hosts joined; start any such member, and force the restart if this message remains. A group that never leaves one machine avoids this with the host 'localhost'"
+                ::formatted);
   }
 
   private Optional<String> findMissingArchives() {
