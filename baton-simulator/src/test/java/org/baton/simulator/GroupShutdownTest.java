@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.baton.simulator.platform.SimulatedNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
@@ -45,8 +46,8 @@ final class GroupShutdownTest {
         cluster -> {
           List<SimulatedMember> members = cluster.listRunning();
           List<SimulatedMember> archiving = listArchiving(cluster);
-          cluster.getFaults().slowDisk(archiving.getLast(), Duration.ofMillis(100), FOREVER);
-          cluster.runFor(Duration.ofMillis(300));
+          cluster.getFaults().hangDisk(archiving.getLast(), Duration.ofMillis(800));
+          cluster.runFor(Duration.ofMillis(100));
 
           CompletableFuture<Long> result = members.getLast().shutDownGroup();
           long lastIndex = cluster.await(result);
@@ -119,6 +120,33 @@ final class GroupShutdownTest {
               .contains(Stall.Cause.SHUTDOWN);
           long lastIndex = ShutdownCheck.awaitEnd(cluster, result, members);
           assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence);
+          assertRestartsAfter(cluster, lastIndex);
+        });
+  }
+
+  @Test
+  void resultWaitsForANodeThatLacksTheLastBlock() {
+    runScript(
+        7,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          SimulatedMember lagging = listOthers(cluster, listArchiving(cluster)).getLast();
+          SimulatedMember sender = listOthers(cluster, List.of(lagging)).getLast();
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofMillis(300));
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setBulkDelay(lagging.getIndex(), Duration.ofMillis(900).toNanos());
+          // The sender learns of the shutdown last, so its message follows the first phase.
+          network.setExtraDelay(sender.getIndex(), Duration.ofMillis(20).toNanos());
+
+          CompletableFuture<Long> result = Scripts.getLeader(cluster).shutDownGroup();
+          cluster.runFor(Duration.ofMillis(10));
+          assertThat(sender.send(new byte[16])).isPositive();
+          long lastIndex = cluster.await(result);
+
+          assertThat(members).allMatch(it -> it.getApplication().getLastIndex() == lastIndex);
+          ShutdownCheck.awaitEnd(cluster, result, members);
+          network.setBulkDelay(lagging.getIndex(), 0);
           assertRestartsAfter(cluster, lastIndex);
         });
   }
