@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.simulator.platform.SimulatedNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
@@ -31,6 +30,7 @@ import org.baton.simulator.cluster.ShutdownCheck;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.platform.SeededRandom;
+import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
