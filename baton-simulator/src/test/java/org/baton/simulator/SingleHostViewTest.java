@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /** A view whose members are all on one host depends on that host not being an old copy. */
 final class SingleHostViewTest {
-  private static final ClusterSettings TWO_HOSTS = RestartScripts.createSettings(3).withHostCount(2);
+  private static final ClusterSettings TWO_HOSTS =
+      RestartScripts.createSettings(3).withHostCount(2);
 
   @Test
   void unreachableOldCopyOfAWholeHostFormsNoSecondGroup() {
@@ -28,7 +29,8 @@ final class SingleHostViewTest {
         TWO_HOSTS,
         cluster -> {
           List<SimulatedMember> host = shrinkToFirstHost(cluster);
-          List<SimulatedDisk> copies = host.stream().map(cluster.getDirectories()::copyDirectory).toList();
+          List<SimulatedDisk> copies =
+              host.stream().map(cluster.getDirectories()::copyDirectory).toList();
           for (int count = 0; count < 3; count++) {
             awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
           }

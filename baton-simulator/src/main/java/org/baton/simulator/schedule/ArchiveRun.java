@@ -1,6 +1,5 @@
 package org.baton.simulator.schedule;
 
-import org.baton.core.state.ViewRecord;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.baton.api.Member;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
 import org.baton.checker.Invariant;
+import org.baton.core.state.ViewRecord;
 import org.baton.simulator.cluster.AnswerPoller;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -307,7 +307,10 @@ final class ArchiveRun {
     }
   }
 
-  /** Tells whether a view was on one host or an unsealed one of one member, and the directories have all of its messages. */
+  /**
+   * Tells whether a view was on one host or an unsealed one of one member, and the directories have
+   * all of its messages.
+   */
   private boolean isLosslessForceDue(SimulatedMember founder) {
     long lastIndex = founder.getStatus().archive().pendingRestart().orElseThrow().longestIndex();
     Optional<ViewRecord> record = FaultyDirectory.findHighestRecord(cluster);
@@ -315,9 +318,13 @@ final class ArchiveRun {
         record
             .filter(it -> it.findSingleHost().isPresent())
             .map(ViewRecord::listVoters)
-            .or(() -> record
-            .filter(it -> it.soleVoters().isUnsealed() || it.formerArchiveMembers().isEmpty())
-            .map(FaultyDirectory::listSoleVoters))
+            .or(
+                () ->
+                    record
+                        .filter(
+                            it ->
+                                it.soleVoters().isUnsealed() || it.formerArchiveMembers().isEmpty())
+                        .map(FaultyDirectory::listSoleVoters))
             .orElse(List.of());
     return archive.memberCount() != 1
         && !soleVoters.isEmpty()
