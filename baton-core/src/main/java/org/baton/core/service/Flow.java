@@ -1,7 +1,6 @@
 package org.baton.core.service;
 
 import java.util.List;
-import java.util.Optional;
 import org.baton.core.state.Removal;
 import org.baton.spi.Service;
 

@@ -97,7 +97,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private long pushedCount;
   private long storedBytes;
   private long retainedBytes;
-  
+
   private long unorderedOwnBytes;
 
   /**
@@ -274,7 +274,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     Block block = entry.block;
     tail.addBlock(slotIndex, entry);
     stableBlocks.add(new StableBlock(slotIndex, block));
-    
+
     if (lane.isClosedAndEmpty()) {
       lanes.remove(id.writerId());
     }
@@ -284,7 +284,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public void releaseStableBlocks(long slotIndex) {
     while (!stableBlocks.isEmpty() && stableBlocks.element().slotIndex() <= slotIndex) {
       Block block = stableBlocks.remove().block();
-      
+
       retainedBytes -= block.getByteCount();
       block.release();
     }
@@ -367,11 +367,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   @Override
   public Statistics getStatistics() {
     return new Statistics(
-        writer.getWrittenPosition(),
-        receivedCount,
-        pushedCount,
-        storedBytes,
-        retainedBytes);
+        writer.getWrittenPosition(), receivedCount, pushedCount, storedBytes, retainedBytes);
   }
 
   @Override

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.core.credit.TargetDelay;
 import org.baton.core.service.Archives;

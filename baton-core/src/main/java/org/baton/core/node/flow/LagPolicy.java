@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -22,7 +21,6 @@ import org.baton.core.timing.TimingConfig;
  * Decides about the voters that the pace has left behind. One is evicted if it consumes nothing, or
  * is about to need messages that are no longer retained. One that falls out of the history consumes
  * nothing.
- 
  */
 final class LagPolicy {
   private static final long MAX_STALL_NANOS = TimingConfig.DEFAULT.getProgressTimeoutNanos();
@@ -189,7 +187,7 @@ final class LagPolicy {
                 .formatted(NANOSECONDS.toMillis(lag.nanos()), lag.byteCount());
         removals.add(new Removal(entry.getKey(), false, reason));
       }
-boolean hasHalfRate = 2 * lag.nanos() <= nowNanos - voter.caughtUpNanos;
+      boolean hasHalfRate = 2 * lag.nanos() <= nowNanos - voter.caughtUpNanos;
       // A tolerated pause must not outlast a small history.
       if ((historyUsage > 0.5 && lagNanos < MIN_EVICTION_LAG_NANOS / 2)
           || (isOverloaded
@@ -207,5 +205,4 @@ boolean hasHalfRate = 2 * lag.nanos() <= nowNanos - voter.caughtUpNanos;
     }
     return new Assessment(removals, awaitedIds);
   }
-
 }

@@ -30,7 +30,7 @@ public record MemberHealth(
 
   public enum ThrottleCause {
     LAG,
-    
+
     DISK
   }
 }

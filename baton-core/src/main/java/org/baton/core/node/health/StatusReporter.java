@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
-import org.baton.core.block.Block;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
@@ -20,7 +19,6 @@ import org.baton.core.service.Outbox;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.Replacement;
 import org.baton.core.service.Status;
-import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.RelayedChannel;
 import org.baton.core.timing.EvictionTiming;
@@ -39,7 +37,7 @@ final class StatusReporter implements FailureDetector.Events {
   private static final int MAX_SUSPECT_IDS = 64;
 
   private final long retentionBytes;
- private final NodeMembers members;
+  private final NodeMembers members;
 
   private final Clock clock;
   private final Group group;
@@ -60,8 +58,9 @@ final class StatusReporter implements FailureDetector.Events {
   private long multicastInstallationId;
   private long lastNewsNanos;
 
-  StatusReporter(ModuleContext context, RelayedChannel<HealthMessage> channel, long retentionBytes) {
- this.retentionBytes = retentionBytes;
+  StatusReporter(
+      ModuleContext context, RelayedChannel<HealthMessage> channel, long retentionBytes) {
+    this.retentionBytes = retentionBytes;
     this.members = context.require(NodeMembers.SERVICE);
     this.multicastGauge = new MulticastGauge(context);
     this.clock = context.require(Clock.SERVICE);

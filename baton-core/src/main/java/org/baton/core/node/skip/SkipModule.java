@@ -3,7 +3,6 @@ package org.baton.core.node.skip;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.baton.api.Peer;
@@ -223,8 +222,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   }
 
   private boolean tryInstall(SnapshotTransfer.Content content) {
-    List<Block> blocks =
-        content.blocks().stream().map(this::parseBlock).toList();
+    List<Block> blocks = content.blocks().stream().map(this::parseBlock).toList();
     if (!modules.store().tryLogBlocks(blocks)) {
       blocks.forEach(Block::release);
       return false;
@@ -233,7 +231,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     Roster roster = snapshot.state().state().createRoster(self);
     setStableSnapshot(snapshot);
     modules.restore(snapshot, roster, blocks);
-Position position = snapshot.results().execution().position();
+    Position position = snapshot.results().execution().position();
     modules.log().skipTo(position, snapshot.state().epochStart(), roster);
     return true;
   }

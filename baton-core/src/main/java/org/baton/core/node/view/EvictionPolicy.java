@@ -33,7 +33,6 @@ import org.baton.spi.service.Clock;
  */
 final class EvictionPolicy {
   private static final int MIN_OBSERVER_COUNT = 2;
-  
 
   /** The largest message needs this long on a link of 35 kB/s. */
   private static final long MAX_ORDERING_STALL_NANOS =
@@ -169,12 +168,10 @@ final class EvictionPolicy {
    * A cold JVM can be silent for seconds. A node without voters is in no view, so no deadline
    * applies to it.
    */
-  private boolean isStartingJoiner(
-      Peer node, long silenceNanos, Roster roster) {
- return !roster.isVoter(node.id())
+  private boolean isStartingJoiner(Peer node, long silenceNanos, Roster roster) {
+    return !roster.isVoter(node.id())
         && !liveness.isDown(node)
-        && silenceNanos < liveness.getTiming().getProgressTimeoutNanos()
-        ;
+        && silenceNanos < liveness.getTiming().getProgressTimeoutNanos();
   }
 
   private EvictionTiming getEvictionTiming() {

@@ -13,7 +13,6 @@ import org.baton.core.service.Archives;
 import org.baton.core.service.Flow;
 import org.baton.core.service.ObservedMember;
 import org.baton.core.service.PeerLiveness;
-import org.baton.core.service.Status;
 import org.baton.core.service.Statuses;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;

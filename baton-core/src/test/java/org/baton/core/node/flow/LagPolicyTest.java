@@ -108,14 +108,10 @@ class LagPolicyTest {
     long index = slot * (isSlow ? ratePercent : 100);
     long consumedSlot = index / 100;
     long executedSlot = laggard == Laggard.NODE ? consumedSlot : slot;
-    
+
     long limitBytes = id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
 
     return new VoterProgress(
-        consumedSlot,
-        index,
-        0,
-        executedSlot,
-        1000 * (slot - executedSlot), limitBytes);
+        consumedSlot, index, 0, executedSlot, 1000 * (slot - executedSlot), limitBytes);
   }
 }
