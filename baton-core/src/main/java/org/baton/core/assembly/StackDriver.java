@@ -241,7 +241,8 @@ final class StackDriver implements Network.Receiver {
         sendQueue.isWaitingForCredit(),
         deliveryQueue.isRestored(),
         details,
-        deliveredIndex - consumedIndex);
+        deliveredIndex - consumedIndex,
+        sendQueue.getReleaseLatencyNanos());
   }
 
   /** The status goes first, so that it is never older than a callback or a result. */

@@ -68,11 +68,8 @@ public final class Window {
     executed.addRange(firstIndex, lastIndex, cost, nowNanos);
   }
 
-  /**
-   * Returns the cost that the pace has passed. {@code isFilled} tells whether the demand exceeds
-   * the window, so that the rate is a limit.
-   */
-  public long updateCost(long paceIndex, boolean isFilled, long targetDelayNanos, long nowNanos) {
+  /** {@code isFilled} tells whether the demand exceeds the window, so that the rate is a limit. */
+  public void updateCost(long paceIndex, boolean isFilled, long targetDelayNanos, long nowNanos) {
     double elapsedNanos = (double) (nowNanos - updateNanos);
     // A stall says nothing about the capacity, so only its beginning shrinks a filled window.
     long activeNanos =
@@ -99,7 +96,6 @@ public final class Window {
     } else if (lagNanos < targetDelayNanos / 2) {
       floorCost = Math.min(floorCost / decay, idleCost);
     }
-    return releasedCost;
   }
 
   public long getIdleCost() {

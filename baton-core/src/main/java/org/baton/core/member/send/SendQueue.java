@@ -269,7 +269,7 @@ public final class SendQueue implements SendPort {
     } else {
       callbackWaits.recordRun(run);
       takenSequence = run.getLastSequence();
-      credit.recordSent(run);
+      credit.recordSent(run, clock.getAsLong());
     }
     return run;
   }
@@ -289,7 +289,7 @@ public final class SendQueue implements SendPort {
     boolean resumes;
     synchronized (this) {
       boolean wasFull = credit.isQueueFull() || callbackWaits.mayRefuseOtherThreads();
-      credit.applyCredit(newCredit, releasedSequence);
+      credit.applyCredit(newCredit, releasedSequence, clock.getAsLong());
       callbackWaits.detectBlockedCallback(takenSequence, lastSequence);
       if (callbackWaits.isDeadlocked(takenSequence, lastSequence)) {
         deadlock.complete(CallbackWaits.DEADLOCK_MESSAGE);
@@ -317,6 +317,10 @@ public final class SendQueue implements SendPort {
 
   public synchronized long getDemand() {
     return credit.getDemand();
+  }
+
+  public synchronized long getReleaseLatencyNanos() {
+    return credit.getReleaseLatencyNanos();
   }
 
   public synchronized boolean isWaitingForCredit() {

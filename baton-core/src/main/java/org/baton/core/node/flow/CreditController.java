@@ -2,6 +2,7 @@ package org.baton.core.node.flow;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.baton.core.state.DurableView;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -21,8 +22,8 @@ final class CreditController {
   /** After this many target delays with a filled window, the window shows the capacity. */
   private static final int SETTLING_DELAY_COUNT = 2;
 
-  /** The window is this many times what the senders need while it does not limit them. */
-  private static final double HEADROOM_FACTOR = 2.5;
+  /** The target delay is this many times the latency while the window does not limit it. */
+  private static final double HEADROOM_FACTOR = 3;
 
   /** Near the capacity that latency includes a queue, which this limit keeps short. */
   private static final long MAX_MEASURED_DELAY_NANOS = 4 * TargetDelay.MIN_NANOS;
@@ -32,6 +33,7 @@ final class CreditController {
   private final Pace pace = new Pace();
   private final Window window = new Window();
   private final Map<Long, Demand> demands = new HashMap<>();
+  private final Map<Long, Long> lastLatencies = new HashMap<>();
   private final ReleaseLatency latency = new ReleaseLatency();
   private final ReleasePacer pacer = new ReleasePacer();
   private int voterCount = 1;
@@ -48,6 +50,7 @@ final class CreditController {
 
   void setVoters(List<Peer> voters) {
     voterCount = voters.size();
+    lastLatencies.keySet().retainAll(DurableView.collectIds(voters));
     pace.setVoters(voters);
     window.setVoterCount(voterCount);
   }
@@ -81,6 +84,10 @@ final class CreditController {
   void recordReport(FlowReport report, long nowNanos) {
     pace.recordConsumed(report.memberId(), report.consumedIndex(), orderedIndex, nowNanos);
     demands.put(report.memberId(), new Demand(report.demand(), report.isWaiting(), nowNanos));
+    Long lastNanos = lastLatencies.put(report.memberId(), report.releaseLatencyNanos());
+    if (isMeasuringLatency && lastNanos != null && lastNanos != report.releaseLatencyNanos()) {
+      latency.recordSample(report.memberId(), report.releaseLatencyNanos());
+    }
   }
 
   /** Continues from a credit that another leader, or an earlier delegate, has computed. */
@@ -107,8 +114,7 @@ final class CreditController {
     long previousIndex = pace.getIndex();
     pace.updateIndex(nowNanos);
     paceAdvanceNanos = pace.getIndex() > previousIndex ? nowNanos : paceAdvanceNanos;
-    long releasedCost =
-        window.updateCost(
+    window.updateCost(
             pace.getIndex(), totalCost > window.getCost(), targetDelayNanos, nowNanos);
 
     boolean isStalled =
@@ -121,9 +127,8 @@ final class CreditController {
               saturationNanos + (nowNanos - paceAdvanceNanos < targetDelayNanos ? elapsedNanos : 0);
         };
     if (isMeasuringLatency) {
-      latency.recordInterval(elapsedNanos, Math.min(totalCost, window.getCost()), releasedCost);
+      latency.recordInterval(elapsedNanos);
     }
-    // Decided in advance: a release changes this condition, and would otherwise never be counted.
     isMeasuringLatency =
         load == Credit.Load.HEAVY || (load == Credit.Load.SATURATED && window.hasIdleSize());
     creditNanos = nowNanos;

@@ -1,8 +1,11 @@
 package org.baton.core.node.flow;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.credit.CostLedger;
@@ -19,6 +22,7 @@ class CreditControllerTest {
   private Credit credit = SendCredit.INITIAL_CREDIT;
   private long nowNanos;
   private long index;
+  private List<Integer> latencyMillis = List.of(0);
 
   private static CreditController createController() {
     var created = new CreditController();
@@ -35,7 +39,12 @@ class CreditControllerTest {
         controller.recordExecuted(index + 1, index + messageCount, byteCount, nowNanos);
         index += messageCount;
       }
-      controller.recordReport(new FlowReport(1, index, Integer.MAX_VALUE, true), nowNanos);
+      for (int id = 1; id <= latencyMillis.size(); id++) {
+        // Each sample differs from the last.
+        long latencyNanos = MILLISECONDS.toNanos(latencyMillis.get(id - 1)) + millis % 20;
+        controller.recordReport(
+            new FlowReport(id, index, Integer.MAX_VALUE, true, latencyNanos), nowNanos);
+      }
       credit = controller.computeCredit(TargetDelay.MIN_NANOS, nowNanos);
     }
   }
@@ -75,14 +84,23 @@ class CreditControllerTest {
     assertThat(credit.paceIndex()).isEqualTo(10_000);
   }
 
-  /** Each release lifts the window above its floor for a few ticks. */
-  @Test
-  void releasesNearTheFloorDoNotInflateTheMeasuredLatency() {
-    for (int period = 0; period < 100; period++) {
-      runPeriods(4, 10, 1);
-      runPeriods(1, 10, 340);
+  @ParameterizedTest
+  @CsvSource({"150, 150, 150, 450", "150, 150, 20, 450", "150, 20, 20, 140", "900, 900, 900, 560"})
+  void targetDelayFollowsTheMedianSender(int first, int second, int third, int expectedMillis) {
+    latencyMillis = List.of(first, second, third);
 
-      assertThat(credit.targetDelayNanos()).isLessThan(MILLISECONDS.toNanos(450));
-    }
+    runPeriods(100, 10, 1);
+
+    assertThat(NANOSECONDS.toMillis(credit.targetDelayNanos())).isEqualTo(expectedMillis);
+  }
+
+  @Test
+  void queueOfAFilledWindowDoesNotRaiseTheTargetDelay() {
+    runPeriods(20, 10, 1000);
+    latencyMillis = List.of(140);
+
+    runPeriods(200, 10, 1000);
+
+    assertThat(credit.targetDelayNanos()).isEqualTo(TargetDelay.MIN_NANOS);
   }
 }
