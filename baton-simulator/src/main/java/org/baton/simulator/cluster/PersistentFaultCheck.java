@@ -86,35 +86,12 @@ public final class PersistentFaultCheck {
                     && !awaitsSecondCopy(view));
   }
 
-  /**
-   * A group that has shrunk to one member refuses sends until a healthy second member has joined.
-   */
+  /** A view of one refuses sends until a healthy second member has joined. */
   private boolean awaitsSecondCopy(View view) {
     return view.members().size() == 1
         && cluster.getSettings().archive().filter(it -> it.memberCount() != 1).isPresent()
-        && hasHadTwoMembers()
         && cluster.listRunning().stream()
             .filter(it -> !faultyNodes.contains(it.getIndex()) && !it.getApplication().hasJoined())
             .noneMatch(learner -> learner.getStatus().view().members().equals(view.members()));
-  }
-
-  /** Tells whether an application has received a view of two since the last forced restart. */
-  private boolean hasHadTwoMembers() {
-    List<HistoryEvent> events =
-        cluster.getIncarnations().stream()
-            .flatMap(it -> it.readHistory().getEvents().stream())
-            .toList();
-    long forcedNanos =
-        events.stream()
-            .filter(it -> it instanceof HistoryEvent.Restarted restart && restart.forced())
-            .mapToLong(HistoryEvent::timeNanos)
-            .max()
-            .orElse(Long.MIN_VALUE);
-    return events.stream()
-        .anyMatch(
-            it ->
-                it instanceof HistoryEvent.ViewInstalled view
-                    && view.memberIds().size() > 1
-                    && view.timeNanos() >= forcedNanos);
   }
 }

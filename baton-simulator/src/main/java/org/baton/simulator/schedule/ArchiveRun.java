@@ -124,6 +124,10 @@ final class ArchiveRun {
     }
     cluster.getWorkload().stop();
     cluster.runFor(Duration.ofMillis(200));
+    if (archive.memberCount() != 1
+        && FaultyDirectory.findHighestRecord(cluster).orElseThrow().soleVoters().isUnsealed()) {
+      throw cluster.abort("last_view_is_sealed", "the last member has left without a seal");
+    }
     directory.injectDamage();
     demandRecovery();
   }
