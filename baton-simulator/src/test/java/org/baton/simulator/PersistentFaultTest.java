@@ -53,13 +53,20 @@ final class PersistentFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1, false, 1", "1, 3, false, 0", "1, 3, true, 1", "2, 3, false, 0", "2, 3, true, 1"})
+  @CsvSource({
+    "1, 1, false, 1",
+    "1, 3, false, 0",
+    "1, 3, true, 1",
+    "2, 3, false, 0",
+    "2, 3, true, 1"
+  })
   void viewOfOneProgressesWithOneArchiveOrAHealthyJoiner(
       int memberCount, int archiveCount, boolean hasHealthyJoiner, int expectedCheckCount) {
     Outcome outcome =
         Scripts.assertPasses(
             1,
-            ClusterSettings.of(memberCount).withArchive(new ClusterSettings.Archive(archiveCount, 1 << 20)),
+            ClusterSettings.of(memberCount)
+                .withArchive(new ClusterSettings.Archive(archiveCount, 1 << 20)),
             cluster -> {
               cluster.listActive().stream().skip(1).forEach(cluster.getFaults()::leave);
               cluster.runFor(Duration.ofSeconds(2));

@@ -9,7 +9,6 @@ import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.api.View;
 import org.baton.checker.Invariant;
-import org.baton.checker.history.HistoryEvent;
 
 /**
  * Makes the current faults permanent, and demands progress if the members without a fault are a
