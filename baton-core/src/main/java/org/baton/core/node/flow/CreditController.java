@@ -2,7 +2,6 @@ package org.baton.core.node.flow;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import org.baton.core.state.DurableView;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.baton.api.Peer;
 import org.baton.core.credit.TargetDelay;
 import org.baton.core.credit.Window;
 import org.baton.core.state.Command.Credit;
+import org.baton.core.state.DurableView;
 import org.baton.core.timing.Crowding;
 
 /** Turns the voters' reports into credits. Every node follows the pace, because any may lead. */
@@ -114,8 +114,7 @@ final class CreditController {
     long previousIndex = pace.getIndex();
     pace.updateIndex(nowNanos);
     paceAdvanceNanos = pace.getIndex() > previousIndex ? nowNanos : paceAdvanceNanos;
-    window.updateCost(
-            pace.getIndex(), totalCost > window.getCost(), targetDelayNanos, nowNanos);
+    window.updateCost(pace.getIndex(), totalCost > window.getCost(), targetDelayNanos, nowNanos);
 
     boolean isStalled =
         Math.min(window.getLagNanos(nowNanos), nowNanos - paceAdvanceNanos) > targetDelayNanos;

@@ -8,7 +8,8 @@ import org.baton.core.service.MemberReport;
  * @param consumedIndex includes the buffered messages, so that a socket client can send before it
  *     reads
  */
-record FlowReport(long memberId, long consumedIndex, long demand, boolean isWaiting, long releaseLatencyNanos) {
+record FlowReport(
+    long memberId, long consumedIndex, long demand, boolean isWaiting, long releaseLatencyNanos) {
   static FlowReport of(MemberReport report) {
     return new FlowReport(
         report.memberId(),

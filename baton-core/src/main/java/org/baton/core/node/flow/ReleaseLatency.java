@@ -2,8 +2,8 @@ package org.baton.core.node.flow;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**

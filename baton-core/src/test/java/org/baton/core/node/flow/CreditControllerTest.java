@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.credit.CostLedger;
@@ -13,6 +11,8 @@ import org.baton.core.credit.SendCredit;
 import org.baton.core.credit.TargetDelay;
 import org.baton.core.state.Command.Credit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One voter with an endless backlog, whose messages cost 1,000 each. */
 class CreditControllerTest {
