@@ -37,6 +37,47 @@ final class LivenessTest {
         });
   }
 
+  /** TCP has backed off on the connections of one node, which miss each interval without a split. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 6})
+  void flappingEvenSplitEvictsNobody(int splitCount) {
+    Scripts.assertPasses(
+        4,
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster.runFor(Duration.ofSeconds(1));
+          List<SimulatedMember> side = cluster.listCoordinators().subList(0, 2);
+          SimulatedMember late = Scripts.listOrdinary(cluster).getFirst();
+          Duration period = Duration.ofMillis(1300);
+          side.forEach(it -> cluster.getFaults().breakLink(it, late, false, period.multipliedBy(splitCount)));
+          for (int count = 0; count < splitCount; count++) {
+            cluster.getFaults().partition(side, false, Duration.ofSeconds(1));
+            cluster.runFor(period);
+          }
+          cluster.runFor(Duration.ofSeconds(3));
+
+          assertThat(cluster.getIncarnations()).hasSize(4).allMatch(SimulatedMember::isActive);
+        });
+  }
+
+  /** The checker demands the removal within 5 s. */
+  @Test
+  void removesACrashedMemberWhileTheMajorityKeepsPausing() {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          cluster.forbidEvictions();
+          List<SimulatedMember> members = cluster.listCoordinators();
+          cluster.getFaults().crash(members.get(2), true);
+          for (int count = 0; count < 3; count++) {
+            cluster.getFaults().pause(members.get(1), Duration.ofSeconds(1));
+            cluster.runFor(Duration.ofMillis(1300));
+          }
+
+          assertThat(Scripts.isRemoved(cluster, members.get(2))).isTrue();
+        });
+  }
+
   @Test
   void coordinatorsThatAllLoseTheSameLinksEvictNobody() {
     Scripts.assertPasses(

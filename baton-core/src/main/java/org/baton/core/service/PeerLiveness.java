@@ -45,7 +45,7 @@ public interface PeerLiveness {
   long getResponsiveNanos(Peer node);
 
   /**
-   * Tells whether {@code node} is down, or has not answered a probe within the response timeout.
+   * Tells whether {@code node} is down, or has not answered a probe within the gap timeout.
    */
   boolean isOverdue(Peer node);
 
@@ -66,6 +66,12 @@ public interface PeerLiveness {
 
   /** Returns how long a probe of {@code node} has waited for any answer, or 0. */
   long getUnansweredNanos(Peer node);
+
+  /**
+   * Tells whether the network, and no pause, has just kept a majority from answering. Connections
+   * recover one by one after that, so a node that is still silent may be running.
+   */
+  boolean isReconnecting();
 
   /** Tells whether most voters are running members of responsive nodes. */
   boolean hasMajority();

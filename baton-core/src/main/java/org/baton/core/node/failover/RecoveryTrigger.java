@@ -185,7 +185,7 @@ final class RecoveryTrigger {
         reportedNanos = clock.getNanos();
       }
     }
-    return log.getDecidedIndex() <= reportedSlot && isOverdue(getRoster().getLeader())
+    return log.getDecidedIndex() <= reportedSlot && liveness.isOverdue(getRoster().getLeader())
         ? Math.min(progress.lastProgressNanos(), reportedNanos)
         : progress.lastProgressNanos();
   }
@@ -221,7 +221,7 @@ final class RecoveryTrigger {
    * answered a later one. Sends those probes if the periodic ones would come later.
    */
   private boolean verifyFailure(Peer responsible, TimingConfig timing) {
-    boolean isOverdue = isOverdue(responsible);
+    boolean isOverdue = liveness.isOverdue(responsible);
     if (liveness.isDown(responsible) || (isOverdue && liveness.getSilenceNanos(responsible) > 0)) {
       return true;
     }
@@ -248,11 +248,7 @@ final class RecoveryTrigger {
   }
 
   private boolean isAnswering(Peer node) {
-    return liveness.isResponsive(node) && !isOverdue(node);
-  }
-
-  private boolean isOverdue(Peer node) {
-    return liveness.isDown(node) || liveness.getUnansweredNanos(node) > getGapTimeoutNanos();
+    return liveness.isResponsive(node) && !liveness.isOverdue(node);
   }
 
   private long getGapTimeoutNanos() {

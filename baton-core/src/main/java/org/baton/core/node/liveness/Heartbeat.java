@@ -12,6 +12,7 @@ import org.baton.core.timing.TimingConfig;
  * @param majorityAgeNanos the time since the sender last knew a majority to be reachable
  * @param roundTripNanos see {@link TimingConfig#roundTripNanos}
  * @param members the running members of the sender
+ * @param followsPause the sender has just resumed or taken over, which explains a late answer
  */
 record Heartbeat(
     boolean isProbe,
@@ -21,7 +22,8 @@ record Heartbeat(
     Optional<Long> echoNanos,
     long majorityAgeNanos,
     long roundTripNanos,
-    List<RunningMember> members) {
+    List<RunningMember> members,
+    boolean followsPause) {
   /** {@code silenceMillis} is the time since the member last ran, rounded up. */
   record RunningMember(long id, int silenceMillis) {}
 

@@ -203,6 +203,11 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   }
 
   @Override
+  public boolean isReconnecting() {
+    return table.isReconnecting();
+  }
+
+  @Override
   public boolean hasMajority() {
     return table.hasMajorityWithout(Set.of());
   }
@@ -287,7 +292,8 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
             echoNanos,
             majorityAgeNanos,
             getTiming().roundTripNanos(),
-            members));
+            members,
+ table.hasJustResumed()));
   }
 
   private void countAnswers() {

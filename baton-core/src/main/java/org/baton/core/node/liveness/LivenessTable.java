@@ -28,11 +28,19 @@ final class LivenessTable {
   private TimingConfig timing = TimingConfig.DEFAULT;
   private Set<Long> voterIds = Set.of();
   private long majorityNanos = PeerState.NEVER;
+  private long partitionEndNanos = PeerState.NEVER;
+
+  /** The platform time minus the running time, and when a pause last increased that. */
+  private long pausedNanos;
+
+  private long pauseEndNanos;
 
   LivenessTable(Peer self, LongSupplier platformClock, LongSupplier runningClock) {
     this.platformClock = platformClock;
     this.runningClock = runningClock;
     this.startNanos = platformClock.getAsLong();
+    this.pausedNanos = startNanos;
+    this.pauseEndNanos = startNanos;
     this.own = new PeerState(self);
     states.put(self, own);
   }
@@ -56,6 +64,17 @@ final class LivenessTable {
     return majorityNanos;
   }
 
+  /** See {@link Heartbeat#followsPause}. */
+  boolean hasJustResumed() {
+    long lastPauseEndNanos = updatePauseEnd();
+    return platformClock.getAsLong() - lastPauseEndNanos < timing.getGracePeriodNanos();
+  }
+
+  /** See {@code PeerLiveness.isReconnecting}. */
+  boolean isReconnecting() {
+    return platformClock.getAsLong() - partitionEndNanos < timing.getMaxHealthySilenceNanos();
+  }
+
   /** Returns the state of {@code node}, which is blank if no heartbeat was exchanged with it. */
   PeerState getState(Peer node) {
     PeerState state = states.get(node);
@@ -76,7 +95,9 @@ final class LivenessTable {
   }
 
   boolean isOverdue(Peer node) {
-    return getState(node).isOverdue(runningClock.getAsLong(), timing);
+    PeerState state = getState(node);
+    return state.isDown()
+        || state.getUnansweredNanos(runningClock.getAsLong()) > timing.getGapTimeoutNanos(getMinRoundTripNanos());
   }
 
   boolean hasMajorityWithout(Set<Long> excludedIds) {
@@ -126,7 +147,7 @@ final class LivenessTable {
 
   /** This node answers its own probes at once. */
   void recordOwnAnswer(long probeNanos, List<RunningMember> runningMembers) {
-    own.recordAnswer(probeNanos, runningMembers, probeNanos, runningClock.getAsLong(), timing);
+    own.recordAnswer(probeNanos, runningMembers, probeNanos, runningClock.getAsLong(), updatePauseEnd(), timing);
   }
 
   void recordDown(Peer node) {
@@ -140,8 +161,15 @@ final class LivenessTable {
     long echoNanos = heartbeat.echoNanos().orElse(PeerState.NEVER);
     // Any other echo is that of an earlier delegate's heartbeat.
     if (echoNanos >= startNanos && echoNanos <= nowNanos) {
+      long runningNanos = runningClock.getAsLong();
+      long outageNanos = Math.min(state.getUnansweredNanos(runningNanos), nowNanos - majorityNanos);
+      if (echoNanos > state.getAnsweredProbeNanos()
+          && outageNanos > timing.getGracePeriodNanos() + getMinRoundTripNanos()
+          && !heartbeat.followsPause()) {
+        partitionEndNanos = nowNanos;
+      }
       state.recordAnswer(
-          echoNanos, heartbeat.members(), nowNanos, runningClock.getAsLong(), timing);
+          echoNanos, heartbeat.members(), nowNanos, runningNanos, updatePauseEnd(), timing);
       // The heartbeat was sent after echoNanos, however long it has waited in a socket since.
       if (heartbeat.majorityAgeNanos() < timing.getMajorityLeaseNanos()) {
         advanceMajority(echoNanos - Math.max(heartbeat.majorityAgeNanos(), 0));
@@ -171,26 +199,32 @@ final class LivenessTable {
     }
   }
 
-  /**
-   * The time in which no majority answered is nobody's silence, however it is split up. After a
-   * long outage, every node gets the full timeout to connect again.
-   */
+  /** After an outage, every node gets the full timeout to connect again. */
   private boolean advanceMajority(long newMajorityNanos) {
     if (newMajorityNanos <= majorityNanos) {
       return false;
     }
     boolean followsOutage =
         newMajorityNanos - Math.max(majorityNanos, startNanos) > timing.getMaxHealthySilenceNanos();
-    long sinceNanos = Math.max(majorityNanos, newMajorityNanos - timing.getStallTimeoutNanos());
     for (PeerState state : states.values()) {
       if (followsOutage) {
         state.setSilenceNanos(0);
       } else {
-        state.extendSilence(sinceNanos, newMajorityNanos);
+        state.extendSilence(majorityNanos, newMajorityNanos);
       }
     }
     majorityNanos = newMajorityNanos;
     return true;
+  }
+
+  private long updatePauseEnd() {
+    long nowNanos = platformClock.getAsLong();
+    long previousNanos = pausedNanos;
+    pausedNanos = nowNanos - runningClock.getAsLong();
+    if (pausedNanos - previousNanos > timing.getHeartbeatIntervalNanos()) {
+      pauseEndNanos = nowNanos;
+    }
+    return pauseEndNanos;
   }
 
   private boolean isMajority(int voterCount, Set<Long> excludedIds) {

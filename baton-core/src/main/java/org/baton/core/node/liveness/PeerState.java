@@ -26,11 +26,7 @@ final class PeerState {
   private long unpausedRoundTripNanos;
   private long linkNanos;
 
-  /** This node's pauses, summed up to the last answer. */
-  private long pausedNanos;
-
   // Platform times.
-  private long pauseEndNanos = NEVER;
   private long answeredProbeNanos = NEVER;
   private long unansweredProbeNanos = NEVER;
   private long firstRefusalNanos = NEVER;
@@ -96,10 +92,6 @@ final class PeerState {
     return answeredProbeNanos >= platformNanos - linkNanos - timing.getStallTimeoutNanos();
   }
 
-  boolean isOverdue(long runningNanos, TimingConfig timing) {
-    return isDown || getUnansweredNanos(runningNanos) > timing.getResponseTimeoutNanos();
-  }
-
   long getUnansweredNanos(long runningNanos) {
     return unansweredProbeNanos == NEVER ? 0 : runningNanos - waitingSinceNanos;
   }
@@ -121,6 +113,7 @@ final class PeerState {
       List<RunningMember> runningMembers,
       long platformNanos,
       long runningNanos,
+      long pauseEndNanos,
       TimingConfig timing) {
     if (probeNanos <= Math.max(answeredProbeNanos, downNanos)) {
       return;
@@ -130,10 +123,6 @@ final class PeerState {
     }
     answeredProbeNanos = probeNanos;
     roundTripNanos = platformNanos - probeNanos;
-    if (platformNanos - runningNanos - pausedNanos > timing.getHeartbeatIntervalNanos()) {
-      pauseEndNanos = platformNanos;
-    }
-    pausedNanos = platformNanos - runningNanos;
     if (probeNanos >= pauseEndNanos) {
       linkNanos = Math.min(roundTripNanos, unpausedRoundTripNanos);
       unpausedRoundTripNanos = roundTripNanos;

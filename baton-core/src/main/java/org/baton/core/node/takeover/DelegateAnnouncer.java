@@ -1,5 +1,6 @@
 package org.baton.core.node.takeover;
 
+import org.baton.core.service.PeerLiveness;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -21,7 +22,6 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
-import org.baton.spi.service.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +40,7 @@ public final class DelegateAnnouncer implements ProtocolModule, Group.Events {
   private final DelegateAddress self;
   private final NodeNetwork network;
   private final Clock clock;
-  private final Transport transport;
+  private final PeerLiveness liveness;
   private final GroupLog log;
   private final Timer announcementTimer;
   private final Timer searchTimer;
@@ -53,7 +53,7 @@ public final class DelegateAnnouncer implements ProtocolModule, Group.Events {
     this.self = self;
     this.network = network;
     this.clock = context.require(Clock.SERVICE);
-    this.transport = context.require(Transport.SERVICE);
+    this.liveness = context.require(PeerLiveness.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.announcementTimer = new Timer(context, this::announceTerm);
     this.searchTimer = new Timer(context, this::searchDelegates);
@@ -108,7 +108,7 @@ public final class DelegateAnnouncer implements ProtocolModule, Group.Events {
       return;
     }
     List<Peer> silentNodes =
-        sharedNodes.stream().filter(it -> transport.getLastHeardNanos(it) <= recentNanos).toList();
+        sharedNodes.stream().filter(it -> !liveness.isResponsive(it)).toList();
     if (!silentNodes.isEmpty()) {
       Peer node = silentNodes.get(Math.floorMod(searchCount++, silentNodes.size()));
       network.announceTo(node, Integer.MAX_VALUE);

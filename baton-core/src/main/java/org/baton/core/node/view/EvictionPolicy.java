@@ -89,6 +89,7 @@ final class EvictionPolicy {
       }
       // The second condition ends the resignations if no node reaches all others.
       if ((maxSilenceNanos >= getEvictionTiming().getConfirmingSilenceNanos()
+              && !liveness.isReconnecting()
               && isConfirmed(observers, responsiveVoters))
           || silenceNanos >= timing.getProgressTimeoutNanos()) {
         failedNodes.add(node);

@@ -24,6 +24,7 @@ class LivenessTableTest {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long UNKNOWN_AGE_NANOS = TimingConfig.DEFAULT.getMajorityLeaseNanos();
 
+  private boolean followsPause;
   private long nowNanos = SECONDS.toNanos(10);
   private final LivenessTable table =
       new LivenessTable(NODES.getFirst(), () -> nowNanos, () -> nowNanos);
@@ -43,27 +44,29 @@ class LivenessTableTest {
     assertThat(getSubjectSilenceNanos()).isEqualTo(5 * INTERVAL_NANOS);
   }
 
-  /** The outage counts only as long as a healthy majority may take to answer. */
   @ParameterizedTest
-  @CsvSource({"10, 740", "15, 0"})
-  void silenceRestartsOnlyAfterAnOutageThatExceedsAPause(int outageRoundCount, int expectedMillis) {
+  @CsvSource({"10, 16", "15, 0"})
+  void silenceRestartsOnlyAfterAnOutageThatExceedsAPause(int outageRoundCount, int expectedIntervalCount) {
     runProbeRounds(1, 4);
     runProbeRounds(6, 2);
     runProbeRounds(outageRoundCount, 0);
     runProbeRounds(1, 2);
 
-    assertThat(getSubjectSilenceNanos()).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+    assertThat(getSubjectSilenceNanos()).isEqualTo(expectedIntervalCount * INTERVAL_NANOS);
   }
 
-  @Test
-  void shortOutagesDoNotAddUpToAnEviction() {
+  @ParameterizedTest
+  @CsvSource({"1, false, true", "1, true, false", "2, false, false"})
+  void reconnectsOnlyAfterTheNetworkHasKeptAMajorityFromAnswering(
+      int answerCount, boolean wasPaused, boolean isExpected) {
     runProbeRounds(1, 4);
-    for (int count = 0; count < 2; count++) {
-      runProbeRounds(10, 1);
-      runProbeRounds(3, 3);
-    }
+    runProbeRounds(10, answerCount);
+    followsPause = wasPaused;
+    runProbeRounds(15, 3);
+    assertThat(table.isReconnecting()).isEqualTo(isExpected);
 
-    assertThat(getSubjectSilenceNanos()).isLessThan(TimingConfig.DEFAULT.toleratedPauseNanos());
+    runProbeRounds(1, 3);
+    assertThat(table.isReconnecting()).isFalse();
   }
 
   @Test
@@ -149,7 +152,7 @@ class LivenessTableTest {
             Optional.of(echoNanos),
             majorityAgeNanos,
             0,
-            List.of(new RunningMember(source.id(), 0))));
+            List.of(new RunningMember(source.id(), 0)), followsPause));
   }
 
   private long getSubjectSilenceNanos() {
