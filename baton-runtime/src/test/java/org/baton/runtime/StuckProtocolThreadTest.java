@@ -1,5 +1,8 @@
 package org.baton.runtime;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -28,6 +31,31 @@ class StuckProtocolThreadTest extends GroupTestBase {
         .isEqualTo(
             new Termination(Termination.Cause.FAILED, "java.lang.OutOfMemoryError: planted"));
     LocalGroup.waitForView(List.of(founder, other));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberLearnsOfItsEvictionWhileItsProtocolThreadIsStuck(boolean isDelegate) {
+    RecordingApplication founder = group.addMember(new RecordingApplication());
+    RecordingApplication stuck = group.addMemberWithLoader(JarModuleLoader::new);
+    if (isDelegate) {
+      founder.getMember().leave().join();
+    }
+    group.addMember(new RecordingApplication());
+    group.addMember(new RecordingApplication());
+
+    CompletableFuture<Void> resume = group.pauseMember(stuck.getMember());
+    try {
+      var result = stuck.getMember().multicast(ByteBuffer.allocate(1));
+
+      assertThat(stuck.termination)
+          .succeedsWithin(Duration.ofSeconds(60))
+          .returns(Termination.Cause.EVICTED, Termination::cause)
+          .returns(false, Termination::shouldRejoin);
+      assertThat(result).succeedsWithin(Duration.ofSeconds(60));
+    } finally {
+      resume.complete(null);
+    }
   }
 
   @Test

@@ -249,6 +249,9 @@ final class Attachment {
       long stallPollNanos = stallDetector.poll(platform.nanoTime());
       boolean isStalled = stallDetector.isStalled();
       attached.setHeartbeatEnabled(!isStalled);
+      if (stallDetector.isPermanent(platform.nanoTime()) && attached.isRemoved()) {
+        lifecycle.departWithoutProtocolThread();
+      }
       long signalDelayNanos =
           delegation.isDelegate() ? signals.forwardSignal(attached) : Long.MAX_VALUE;
       if (lifecycle.getTermination() == null) {

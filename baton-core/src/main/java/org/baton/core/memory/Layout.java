@@ -20,6 +20,7 @@ final class Layout {
   static final int RING_END = 4;
   static final int RESUME_POSITION = 5;
   static final int BACKLOG_POSITION = 6;
+  static final int REMOVED_ID = 7;
   static final int RING_START = CACHE_LINE_WORDS;
   static final int PINS = 2 * CACHE_LINE_WORDS;
   static final int STATES = 3 * CACHE_LINE_WORDS;

@@ -38,6 +38,15 @@ public final class MemberSlot {
     return isAlive() ? silenceNanos : Long.MAX_VALUE;
   }
 
+  /** Tells the member's node thread that the group has removed the member. */
+  public void markRemoved() {
+    set(Layout.REMOVED_ID, memberId);
+  }
+
+  public boolean isRemoved() {
+    return get(Layout.REMOVED_ID) == memberId;
+  }
+
   public void wakeNodeThread() {
     region.wakeThread(slotIndex);
   }

@@ -149,6 +149,11 @@ public final class NodeMemory implements AutoCloseable {
     isHeartbeatEnabled = enabled;
   }
 
+  /** See {@link MemberSlot#markRemoved}. */
+  public boolean isRemoved() {
+    return self.isRemoved();
+  }
+
   public void wakeNodeThread() {
     region.wakeThread(slotIndex);
   }

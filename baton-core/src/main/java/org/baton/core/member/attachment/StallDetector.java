@@ -43,6 +43,11 @@ public final class StallDetector {
     return isStalled() ? Long.MAX_VALUE : RunningTime.SAMPLE_INTERVAL_NANOS;
   }
 
+  /** Tells whether the stall has outlasted the member's removal, and is unlikely to end. */
+  public boolean isPermanent(long nowNanos) {
+    return isStalled() && nowNanos - suspectedDueNanos >= TimingConfig.DEFAULT.removalDeadlineNanos();
+  }
+
   /** Returns the result of the last {@link #poll}. */
   public boolean isStalled() {
     return suspectedNanos >= TIMEOUT_NANOS;

@@ -50,6 +50,10 @@ public final class Lifecycle {
       forbidWaitInCallback(callbacksEnded, "whenTerminated");
   private final AtomicReference<@Nullable Termination> termination = new AtomicReference<>();
   private final ResumableSteps terminationSteps = new ResumableSteps();
+
+  /** Null until either the protocol thread or another one has begun to tell the application. */
+  private final AtomicReference<@Nullable Boolean> isStuckAtTermination = new AtomicReference<>();
+
   private volatile boolean hasDeliveredFirstView;
   private volatile boolean isShuttingDown;
 
@@ -216,6 +220,25 @@ public final class Lifecycle {
     requestTermination(cause);
   }
 
+  /**
+   * Tells the application of its removal while the protocol thread is stuck. That thread keeps the
+   * address and the data directory until it resumes, so the member cannot rejoin.
+   */
+  public void departWithoutProtocolThread() {
+    if (isStuckAtTermination.compareAndSet(null, true)) {
+      var cause =
+          new Termination(
+              Termination.Cause.EVICTED,
+              "its protocol thread is stuck, and the group has removed it; restart the process",
+              false);
+      LOG.error("{} terminates as {}: {}", self, cause.cause(), cause.detail());
+      abort(cause);
+      sendQueue.terminate();
+      failFutures(cause, createError(cause));
+      deliveryQueue.finish(cause, () -> {}, this::onCallbacksEnded);
+    }
+  }
+
   private void requestTermination(Termination cause) {
     sendQueue.close();
     if (termination.compareAndSet(null, cause)) {
@@ -233,12 +256,7 @@ public final class Lifecycle {
   public void terminate(
       Termination cause, Consumer<IllegalStateException> stopWork, Runnable releaseBlocks) {
     IllegalStateException error = createError(cause);
-    Runnable onCallbacksEnded =
-        () -> {
-          Termination reported = Objects.requireNonNull(deliveryQueue.getReportedCause());
-          completeLeave(reported);
-          callbacksEnded.complete(reported);
-        };
+    isStuckAtTermination.compareAndSet(null, false);
     terminationSteps.runRemaining(
         List.of(
             () -> logTermination(cause),
@@ -247,7 +265,21 @@ public final class Lifecycle {
             // The address is free before onTerminated, which may rejoin on it.
             platform::shutDown,
             () -> failFutures(cause, error),
-            () -> deliveryQueue.finish(cause, releaseBlocks, onCallbacksEnded)));
+            () -> finishDelivery(cause, releaseBlocks)));
+  }
+
+  private void finishDelivery(Termination cause, Runnable releaseBlocks) {
+    if (Boolean.TRUE.equals(isStuckAtTermination.get())) {
+      var _ = callbacksEnded.thenRun(releaseBlocks);
+    } else {
+      deliveryQueue.finish(cause, releaseBlocks, this::onCallbacksEnded);
+    }
+  }
+
+  private void onCallbacksEnded() {
+    Termination reported = Objects.requireNonNull(deliveryQueue.getReportedCause());
+    completeLeave(reported);
+    callbacksEnded.complete(reported);
   }
 
   private void logTermination(Termination cause) {

@@ -119,6 +119,10 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
     memberIds = node.listMemberIds();
     Set<Long> followerIds = new HashSet<>(memberIds);
     followerIds.remove(getDelegateId());
+    followers.values().stream()
+        .map(it -> it.slot)
+        .filter(slot -> !node.contains(slot.getMemberId()))
+        .forEach(MemberSlot::markRemoved);
     followers.keySet().retainAll(followerIds);
     for (MemberSlot slot : nodeLog.getMemory().listMembers()) {
       if (followerIds.contains(slot.getMemberId())) {

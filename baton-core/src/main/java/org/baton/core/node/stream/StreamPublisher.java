@@ -1,5 +1,6 @@
 package org.baton.core.node.stream;
 
+import org.baton.core.memory.MemberSlot;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,6 +77,7 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
   public void publish(StreamRecord record) {
     if (record instanceof StreamRecord.Closed) {
       closingRecords.add(record);
+      log.getMemory().listMembers().forEach(MemberSlot::markRemoved);
     } else {
       records.add(record);
     }
