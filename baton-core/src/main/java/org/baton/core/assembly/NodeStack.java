@@ -20,6 +20,8 @@ import org.baton.core.node.liveness.LivenessModule;
 import org.baton.core.node.log.ReplicatedLog;
 import org.baton.core.node.order.EndorserModule;
 import org.baton.core.node.relay.RelayModule;
+import org.baton.core.node.skip.ReplicatedModules;
+import org.baton.core.node.skip.SkipModule;
 import org.baton.core.node.stream.NodeLog;
 import org.baton.core.node.stream.NodeMembersModule;
 import org.baton.core.node.stream.StreamPublisher;
@@ -64,7 +66,7 @@ public final class NodeStack {
   private final StreamPublisher stream;
   private final BlockStoreModule store;
   private final DeliveryModule delivery;
-  private final DurabilityModule durability;
+  private final SkipModule snapshots;
   private final OutboxModule outbox;
   private final HealthModule health;
   private final FailoverModule failover;
@@ -123,19 +125,18 @@ public final class NodeStack {
             context -> new ReplacementModule(context, local, services, frames));
     stack.install(FixedModule.RELAY, context -> new RelayModule(context, local));
     stack.install(FixedModule.ENDORSER, context -> new EndorserModule(context, local));
-    durability =
+    snapshots =
         stack.install(
             FixedModule.DURABILITY,
             context -> {
-              var module = new DurabilityModule(context);
+              var durability = new DurabilityModule(context);
               context.subscribe(Group.SERVICE, new UndurableLimit(context));
-              return module;
+              var modules = new ReplicatedModules(store, replicatedLog, delivery, durability);
+              return new SkipModule(context, local, modules, log.getMemory().getLogCapacityBytes());
             });
     stack.install(
         FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));
-    recovery =
-        new TakeoverLog(
-            log, new TakeoverLog.Modules(store, replicatedLog, delivery, durability, liveness));
+    recovery = new TakeoverLog(log, snapshots, liveness);
     store.setBlockLog(log);
     services.abandonWhen(this::isDeposed);
     services.start();
@@ -150,9 +151,8 @@ public final class NodeStack {
   public void recover() {
     log.beginTurn(store);
     recovery.restoreModules(self, network.getAllocator());
-    stack.getServices().runPending();
+    resumeLog();
     if (!isDeposed()) {
-      replicatedLog.resume();
       log.getMemory().signalDelegate();
     }
   }
@@ -160,21 +160,27 @@ public final class NodeStack {
   /** Runs the stack until it is idle, and returns the records that the next commit publishes. */
   public List<StreamRecord> runOnce() {
     log.beginTurn(store);
+    replicatedLog.beginTurn();
+    snapshots.releaseStableSlots();
     boolean isSignalled = log.getWriter().pollSignal();
     if (isSignalled) {
       stack.advanceClock();
       members.pollFollowers(outbox::addRun);
     }
     stack.runOnce();
+    if (!isDeposed() && snapshots.trySkipAhead()) {
+      resumeLog();
+    }
     if (isDeposed()) {
       return List.of();
     }
+    snapshots.takeSnapshotIfDue();
     boolean hasEntered = delivery.getEpochStart().isPresent();
     if (isSignalled && hasEntered && log.isResumeRequested()) {
-      stream.publish(delivery.describeJump(durability.getLastArchivedSlot()));
+      stream.publish(snapshots.describeGap());
     }
     network.publishChangedLinks(stream);
-    delivery.markPublished();
+
     List<StreamRecord> records = stream.takeRecords();
     log.endStream(store);
     if (log.isEnabled() && hasEntered) {
@@ -187,6 +193,14 @@ public final class NodeStack {
       log.truncate(Long.MAX_VALUE);
     }
     return records;
+  }
+
+  private void resumeLog() {
+    stack.getServices().runPending();
+    if (!isDeposed()) {
+      replicatedLog.resume();
+      stack.getServices().runPending();
+    }
   }
 
   /** A deposed delegate abandons its turn, whose commit would fail. */
@@ -246,8 +260,8 @@ public final class NodeStack {
     return stack.getServices().describeModules();
   }
 
-  public long getStableSlot() {
-    return delivery.getStableSlot();
+  public long getSettledEpoch() {
+    return delivery.getSettledEpoch();
   }
 
   public Lanes.Statistics getBlockStatistics() {

@@ -216,7 +216,7 @@ final class StackDriver implements Network.Receiver {
             modules.archive().getDiskStatus(),
             modules.preparer().getPreparation().map(modules.archive()::restrictPreparation),
             modules.removal().getSettledEpoch(),
-            modules.removal().getEntrySlot(),
+            modules.removal().getEntryEpoch(),
             isDrained);
     if (!latest.equals(details)) {
       details = latest;

@@ -32,6 +32,9 @@ public record OverloadSettings(
   private static final int MIN_HOSTS = 3;
   private static final CountRange MEMBER_COUNTS = new CountRange(6, 60);
 
+  /** The simulated disks are on the heap. This covers a lag of several seconds. */
+  private static final long HISTORY_BYTES = 256 << 20;
+
   /** Below the default, because simulated disks are on the heap. */
   private static final long SNAPSHOT_INTERVAL_BYTES = 8 << 20;
 
@@ -141,13 +144,13 @@ public record OverloadSettings(
 
   ClusterSettings createClusterSettings() {
     ClusterSettings settings = ClusterSettings.of(memberCount).withHostCount(hosts.size());
-    // The heap has no room for a history, so laggards must not drop their slots either.
+
     return hasArchive
         ? settings
             .withBuffers(settings.sendBufferBytes(), 4 * settings.retentionBytes())
             .withArchive(
                 new ClusterSettings.Archive(
-                    MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS, SNAPSHOT_INTERVAL_BYTES, 0))
+                    MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS, SNAPSHOT_INTERVAL_BYTES, HISTORY_BYTES))
         : settings;
   }
 

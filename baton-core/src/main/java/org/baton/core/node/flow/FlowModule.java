@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.core.credit.TargetDelay;
 import org.baton.core.service.Archives;
@@ -111,11 +110,6 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   @Override
   public void recordProgress(long memberId, VoterProgress progress) {
     lagPolicy.recordProgress(memberId, progress, lanes.getStoredBytes(), clock.getNanos());
-  }
-
-  @Override
-  public Optional<String> findExcessRetention(long executedSlot, long asOfNanos) {
-    return lagPolicy.findExcessRetention(executedSlot, asOfNanos);
   }
 
   @Override

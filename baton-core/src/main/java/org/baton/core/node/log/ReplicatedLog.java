@@ -16,8 +16,10 @@ import org.baton.core.service.NodeMembers;
 import org.baton.core.service.NodeRequest;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.slot.EndorsedRuns;
+import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.Position;
 import org.baton.core.slot.Slot;
+import org.baton.core.stack.TurnBudget;
 import org.baton.core.state.Command;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
@@ -30,12 +32,16 @@ import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
+import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link Replica} to the endorser, to the other members and to execution. */
 public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupLog {
   private static final int MAX_DEFERRED_MESSAGES = 1024;
   private static final int MAX_SUBMIT_HOPS = 2;
+
+  /** Holding decompresses blocks into the node's log. A backlog continues in the next turn. */
+  private static final long MAX_HELD_BYTES_PER_TURN = 4 << 20;
 
   private record Deferred(Peer source, LogMessage message) {}
 
@@ -53,9 +59,12 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   private final Election election;
   private final LogRepair repair;
   private final SlotReceiver receiver;
+  private final TurnBudget budget;
+  private final Timer holdTimer;
   private final ArrayDeque<Deferred> futureMessages = new ArrayDeque<>();
   private final Map<Long, Long> sentDecisions = new HashMap<>();
   private @Nullable Replica replica;
+  private long turnHeldBytes;
 
   public ReplicatedLog(ModuleContext context, LocalMember local) {
     this.self = local.self();
@@ -77,6 +86,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
         new SlotReceiver(
             exchangeEvents, this::getReplica, election, repair, repair::expectDecision);
     this.members = context.require(NodeMembers.SERVICE);
+    this.budget = local.turnBudget();
+    this.holdTimer = new Timer(context, this::onBlocksHeld);
     context.subscribe(NodeMembers.SERVICE, new MemberEvents());
     context.subscribe(Lanes.SERVICE, this::onBlocksHeld);
     context.provide(SlotExchange.SERVICE, this);
@@ -156,18 +167,19 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     } else {
       replica.enterEpoch(epoch, boundary, roster);
     }
+    resetExchange(roster);
+
+    handleDeferredMessages();
+    gate.update(replica);
+    repair.continueCatchUp();
+  }
+
+  private void resetExchange(Roster roster) {
     receiver.discardEarlyPushes();
     sentDecisions.clear();
     exchangeEvents.onRoundOpened();
     election.enterEpoch(roster);
     repair.updateRoster(roster);
-
-    for (int remaining = futureMessages.size(); remaining > 0; remaining--) {
-      Deferred deferred = futureMessages.remove();
-      onMessage(deferred.source(), deferred.message());
-    }
-    gate.update(replica);
-    repair.continueCatchUp();
   }
 
   @Override
@@ -180,8 +192,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   }
 
   @Override
-  public void discardBefore(long slotIndex) {
-    getReplica().getLog().discardBefore(Math.min(slotIndex, getReplica().getExecutedIndex()));
+  public long getStableSlot() {
+    return getReplica().getLog().getStableIndex();
   }
 
   @Override
@@ -256,6 +268,37 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
                 getHeldIndex() + 1, clock.getNanos() - TimingConfig.DEFAULT.getGracePeriodNanos()));
   }
 
+  /** Tells whether this node has yet to execute a stable slot, or to receive a decided one. */
+  public boolean isBehind() {
+    return getStableSlot() > getReplica().getExecutedIndex() || getReplica().isBehindDecision();
+  }
+
+  public void beginTurn() {
+    turnHeldBytes = 0;
+  }
+
+  /** See {@link SlotLog#release}. */
+  public void releaseSlots(long slotIndex, long tailStartSlot) {
+    getReplica().getLog().release(slotIndex, tailStartSlot);
+  }
+
+  /** Returns the size in a node's log of the blocks that the slots between two indexes cut. */
+  public long countSharedBytes(long afterIndex, long lastIndex) {
+    SlotLog log = getReplica().getLog();
+    return log.getTotalBytes(lastIndex) - log.getTotalBytes(afterIndex);
+  }
+
+  /** See {@link Replica#skipTo}. {@link #resume} follows once all modules know the state. */
+  public void skipTo(Position target, EpochStart start, Roster roster) {
+    long previousEpoch = getReplica().getEpoch();
+    getReplica().skipTo(target, start, roster);
+    if (getReplica().getEpoch() > previousEpoch) {
+      resetExchange(roster);
+    } else {
+      repair.updateRoster(roster);
+    }
+  }
+
   public SavedReplica saveReplica() {
     return getReplica().save();
   }
@@ -276,6 +319,9 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
 
   /** Repeats the last proposal or vote, which may not have been sent, and pulls what was missed. */
   public void resume() {
+    handleDeferredMessages();
+    receiver.mergeEarlyPushes();
+    logEvents.onExecutable();
     Replica state = getReplica();
     Peer proposer = state.getExpectedProposer();
     if (getLastIndex() > getDecidedIndex()) {
@@ -322,6 +368,13 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
         && isOwnerLink
         && state.getLog().getHeldIndex() < getLastIndex()) {
       lanes.requestOverdueBlocks(source);
+    }
+  }
+
+  private void handleDeferredMessages() {
+    for (int remaining = futureMessages.size(); remaining > 0; remaining--) {
+      Deferred deferred = futureMessages.remove();
+      onMessage(deferred.source(), deferred.message());
     }
   }
 
@@ -441,8 +494,18 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     }
 
     @Override
-    public void onHeld() {
-      if (getDecidedIndex() > getReplica().getExecutedIndex()) {
+    public boolean mayHoldSlot() {
+      return !holdTimer.isScheduled();
+    }
+
+    @Override
+    public void onHeld(Slot slot) {
+      turnHeldBytes += slot.runs().sharedByteCount();
+      if (slot.index() < getLastIndex()
+          && (turnHeldBytes >= MAX_HELD_BYTES_PER_TURN || budget.isExhausted())) {
+        holdTimer.schedule(0);
+      }
+      if (slot.index() <= getDecidedIndex()) {
         logEvents.onExecutable();
       }
     }
