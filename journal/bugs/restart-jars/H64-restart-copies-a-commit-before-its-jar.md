@@ -17,3 +17,5 @@ The first version of that test had no dropped jar, and expected a jar of 8 MiB i
 
 **Tests.** `RestartJarTest.restartCopiesAnActiveJarBeforeTheEntriesThatNeedIt`, and `jarThatIsCopiedFirstDoesNotTakeTheSpaceOfTheEntries` for the fallback.
 `diskWithoutSpaceForAnActiveJarCopiesNoEntriesThatNeedIt` covers a disk that has nothing to free.
+
+**Later.** Fixed by [a restart without jars](../../decisions/restart-without-jars.md).

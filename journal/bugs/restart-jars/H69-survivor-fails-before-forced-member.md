@@ -19,3 +19,5 @@
 that is less than a minute old, because the group then records no second one. Start that survivor again after the rollback.
 
 **Tests.** `ForcedRestartLoadTest`. The four cases of `survivorOutlastsAModuleThatLoadsNowhere` failed without the fix. The other tests pass without it too, and guard the two rows above and the limit.
+
+**Later.** Fixed by [a restart without jars](../../decisions/restart-without-jars.md).

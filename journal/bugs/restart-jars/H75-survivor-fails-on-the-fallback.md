@@ -1,4 +1,4 @@
-# H75: a survivor of a forced restart fails on the fallback module (open)
+# H75: a survivor of a forced restart fails on the fallback module
 
 **Found by** a model-run attempt to break the fix of [H69](H69-survivor-fails-before-forced-member.md), on real processes.
 
@@ -28,3 +28,5 @@ A wrong rollback in ordinary operation is worse than this bug, so the change was
 | Let the leader ignore the faults of learners | During an upgrade, the leader may be of an earlier build |
 
 **Tests.** `ForcedRestartLoadTest.survivorOutlastsAFallbackThatLoadsNowhere` is the expected failure. `twoMisconfiguredJoinersTerminateWithoutARollback` guards a later attempt.
+
+**Later.** Fixed by [a restart without jars](../../decisions/restart-without-jars.md).

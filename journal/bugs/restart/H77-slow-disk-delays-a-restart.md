@@ -1,4 +1,4 @@
-# H77: one slow disk delays a restart that the others could complete (open)
+# H77: one slow disk delays a restart that the others could complete
 
 **Found by** a model-run attempt to break the fix of [H72](H72-slow-source-of-the-last-entries.md), on real processes.
 
@@ -13,3 +13,5 @@ undo its share, but not the slow replay. That needs a candidate that gives way t
 
 **Test.** `FaultyMemberRestartTest.restartBypassesASlowDiskWhoseEntriesAnotherArchiveHas` is the expected failure. Disk tasks of 4 s delay its restart to 21 s.
 The first versions used tasks of 25 s, and passed: the simulator slows the writes too, and with tasks of 8 s or more the group restarts in 7 s.
+
+**Later.** Fixed by [a restart without jars](../../decisions/restart-without-jars.md).

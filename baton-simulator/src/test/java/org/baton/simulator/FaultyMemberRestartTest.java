@@ -254,11 +254,29 @@ final class FaultyMemberRestartTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "H77: a restart keeps a source or a candidate for as long as it makes progress",
-      failure = "timeout of PT12S for: an accepted send")
   void restartBypassesASlowDiskWhoseEntriesAnotherArchiveHas() {
     assertRestartWithCandidateDisk(Duration.ofSeconds(4));
+  }
+
+  /** The disk slows down after its promise, so only the copies of its entries show that. */
+  @Test
+  void copyMovesFromASlowSourceToAnotherHolder() {
+    runScript(
+        RestartScripts.FIVE_ARCHIVES,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          members.subList(2, 5).forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
+          cluster.runFor(Duration.ofMillis(400));
+          losePower(cluster, members);
+          cluster.getFaults().liftAll();
+          SimulatedMember source = restart(cluster, members).getFirst();
+          while (RestartScripts.readRecord(cluster, source).promise().generation() < 2) {
+            cluster.runEvents(1, TIMEOUT);
+          }
+          cluster.getFaults().slowDisk(source, Duration.ofSeconds(25), FOREVER);
+
+          awaitAcceptedSend(cluster, Duration.ofSeconds(12));
+        });
   }
 
   /** Two of five archives have the last entries. The one with the higher id is the candidate. */
@@ -344,7 +362,7 @@ final class FaultyMemberRestartTest {
         });
   }
 
-  private static void awaitAcceptedSend(Cluster cluster, Duration timeout) {
+  static void awaitAcceptedSend(Cluster cluster, Duration timeout) {
     awaitCondition(
         cluster,
         "an accepted send",

@@ -5,6 +5,7 @@ import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -21,7 +22,6 @@ import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.SimulatedProcess;
 import org.baton.spi.ModuleFactory;
-import org.baton.testing.KnownIssue;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,36 +54,14 @@ final class ForcedRestartLoadTest {
       Artifact jar, ModuleSpec module, SimulatedMember forced, SimulatedMember survivor) {}
 
   @ParameterizedTest
-  @CsvSource({"3, 2", "3, 15", "1, 2", "1, 15"})
+  @CsvSource({"3, 2", "3, 15", "3, 25", "1, 2", "1, 15", "1, 25"})
   void survivorOutlastsAModuleThatLoadsNowhere(int hostCount, int loadSeconds) {
     assertSurvivorOutlastsRollback(hostCount, loadSeconds);
   }
 
-  @Test
-  @KnownIssue(
-      value = "H69: the first view waits only 20 s for the forced member's load",
-      failure = "Expecting actual: \\[m1#\\w+\\] .* could not find .*: \\[m0#\\w+\\]")
-  void survivorOutlastsALoadThatFailsAfter25Seconds() {
-    assertSurvivorOutlastsRollback(3, 25);
-  }
-
-  @Test
-  @KnownIssue(
-      value = "H75: the fallback has no recorded failure while the forced member loads it",
-      failure = "Expecting actual: \\[m1#\\w+\\] .* could not find .*: \\[m0#\\w+\\]")
-  void survivorOutlastsAFallbackThatLoadsNowhere() {
-    assertSurvivorOutlastsTwoRollbacks(3);
-  }
-
-  @Test
-  @KnownIssue(
-      value = "H75: the fallback has no recorded failure while the forced member loads it",
-      failure = "Expecting actual: \\[m1#\\w+\\] .* could not find .*: \\[m0#\\w+\\]")
-  void survivorOnTheSameHostOutlastsAFallbackThatLoadsNowhere() {
-    assertSurvivorOutlastsTwoRollbacks(1);
-  }
-
-  private static void assertSurvivorOutlastsTwoRollbacks(int hostCount) {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void survivorOutlastsAFallbackThatLoadsNowhere(int hostCount) {
     RestartScripts.runScript(
         RestartScripts.createSettings(3).withHostCount(hostCount),
         cluster -> {
@@ -94,39 +72,47 @@ final class ForcedRestartLoadTest {
           cluster.getCatalog().setLoadable(fallbackJar, false);
           cluster.getCatalog().setLoadable(restart.jar(), false);
 
-          awaitBothMembers(cluster, restart);
-
-          assertThat(restart.forced().getStatus().modules())
-              .isNotEmpty()
-              .doesNotContain(restart.module(), fallback);
+          awaitRollback(cluster, restart, List.of(restart.module(), fallback));
         });
   }
 
-  /** Their faults would be those of two hosts. */
+  /** Their faults are those of two hosts, and of a majority of the view. */
   @Test
-  void twoMisconfiguredJoinersTerminateWithoutARollback() {
-    Consumer<Cluster> script =
+  void twoMisconfiguredSurvivorsRollNothingBack() {
+    RestartScripts.runScript(
+        RestartScripts.createSettings(6).withHostCount(6),
         cluster -> {
-          RestartScripts.awaitFullArchive(cluster);
           Restarting restart = forceRestart(cluster, Duration.ofSeconds(8), 3);
-          List<SimulatedMember> joiners =
-              cluster.listRunning().stream().filter(it -> !it.equals(restart.forced())).toList();
-          joiners.forEach(it -> it.getProcess().setModuleLoader(createEmptyCatalog(cluster)));
+          cluster.listRunning().stream()
+              .filter(it -> !it.equals(restart.forced()))
+              .forEach(it -> it.getProcess().setModuleLoader(createEmptyCatalog(cluster)));
 
-          awaitCondition(
-              cluster, () -> joiners.stream().noneMatch(SimulatedMember::isRunning), TIMEOUT);
-          cluster.runFor(Duration.ofSeconds(10));
+          cluster.runFor(TIMEOUT.plusSeconds(10));
 
+          assertThat(cluster.listActive()).hasSize(3);
           assertThat(restart.forced().getStatus().modules()).contains(restart.module());
-        };
+        });
+  }
 
-    Outcome outcome =
-        new Simulation(1, RestartScripts.createSettings(6).withHostCount(6), null)
-            .run(Scripts.addLoad(script));
+  /** The group would otherwise remember the failures of two hosts, once they run the module. */
+  @Test
+  void loadsThatFailOnlyAtFirstRollNothingBack() {
+    RestartScripts.runScript(
+        RestartScripts.createSettings(6).withHostCount(6),
+        cluster -> {
+          Restarting restart = forceRestart(cluster, Duration.ofSeconds(2), 3);
+          List<SimulatedMember> others =
+              cluster.listRunning().stream().filter(it -> !it.equals(restart.forced())).toList();
 
-    assertThat(outcome.violations())
-        .hasSize(2)
-        .allSatisfy(it -> assertThat(it.toString()).contains("member_failed", "cannot load"));
+          others.forEach(it -> it.getProcess().setModuleLoader(createEmptyCatalog(cluster)));
+          cluster.runFor(Duration.ofSeconds(4));
+
+          others.forEach(it -> it.getProcess().setModuleLoader(cluster.getCatalog()));
+          cluster.runFor(TIMEOUT);
+
+          assertThat(cluster.listActive()).hasSize(3);
+          assertThat(restart.forced().getStatus().modules()).contains(restart.module());
+        });
   }
 
   private static void assertSurvivorOutlastsRollback(int hostCount, int loadSeconds) {
@@ -136,11 +122,7 @@ final class ForcedRestartLoadTest {
           Restarting restart = forceRestart(cluster, Duration.ofSeconds(loadSeconds));
           cluster.getCatalog().setLoadable(restart.jar(), false);
 
-          awaitBothMembers(cluster, restart);
-
-          assertThat(restart.forced().getStatus().modules())
-              .isNotEmpty()
-              .doesNotContain(restart.module());
+          awaitRollback(cluster, restart, List.of(restart.module()));
         });
   }
 
@@ -170,16 +152,13 @@ final class ForcedRestartLoadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"mesh, 2", "grid, 4", "striped-tree, 3"})
+  @CsvSource({"mesh, 2", "grid, 3", "grid, 4", "striped-tree, 3"})
   void multicastModuleThatFailsOnlyOnTheForcedMemberIsNotRolledBack(
       String name, int survivorCount) {
     assertMulticastModuleStays(name, survivorCount, false);
   }
 
   @Test
-  @KnownIssue(
-      value = "O38: one node without the module leaves half of a small grid to the repair",
-      failure = ".*host-shared.* to contain: \\[grid@.*")
   void gridThatFailsOnOneOfThreeHostsIsNotRolledBack() {
     RestartScripts.runScript(
         RestartScripts.createSettings(3).withHostCount(3),
@@ -195,14 +174,6 @@ final class ForcedRestartLoadTest {
 
           assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
         });
-  }
-
-  @Test
-  @KnownIssue(
-      value = "O38: the same, if that node is the forced member",
-      failure = ".*host-shared.* to contain: \\[grid@.*")
-  void gridThatFailsOnTheForcedOneOfThreeHostsIsNotRolledBack() {
-    assertMulticastModuleStays("grid", 3, false);
   }
 
   private static void assertMulticastModuleStays(
@@ -227,14 +198,17 @@ final class ForcedRestartLoadTest {
   }
 
   @Test
-  void onlyMemberThatCannotLoadTheModuleStillTerminates() {
+  void joinerThatCannotLoadTheModuleTerminatesOnceAllNodesRunIt() {
     Consumer<Cluster> script =
         cluster -> {
           RestartScripts.awaitFullArchive(cluster);
           Restarting restart = forceRestart(cluster, Duration.ofSeconds(2));
-          restart.survivor().getProcess().setModuleLoader(createEmptyCatalog(cluster));
+          awaitBothMembers(cluster, restart);
+          cluster.runFor(Duration.ofSeconds(3));
+          SimulatedMember joiner = cluster.getFaults().join();
+          joiner.getProcess().setModuleLoader(createEmptyCatalog(cluster));
 
-          awaitCondition(cluster, () -> !restart.survivor().isRunning(), TIMEOUT);
+          awaitCondition(cluster, () -> !joiner.isRunning(), TIMEOUT);
 
           assertThat(restart.forced().getStatus().modules()).contains(restart.module());
         };
@@ -263,6 +237,16 @@ final class ForcedRestartLoadTest {
 
   private static ModuleCatalog createEmptyCatalog(Cluster cluster) {
     return new ModuleCatalog(cluster.getWorld().splitRandom());
+  }
+
+  private static void awaitRollback(Cluster cluster, Restarting restart, List<ModuleSpec> modules) {
+    awaitBothMembers(cluster, restart);
+    awaitCondition(
+        cluster,
+        () -> Collections.disjoint(restart.forced().getStatus().modules(), modules),
+        TIMEOUT.multipliedBy(2));
+    assertThat(cluster.listActive())
+        .containsExactlyInAnyOrder(restart.forced(), restart.survivor());
   }
 
   private static void awaitBothMembers(Cluster cluster, Restarting restart) {

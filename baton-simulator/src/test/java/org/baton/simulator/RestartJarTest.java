@@ -11,7 +11,6 @@ import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
@@ -22,20 +21,18 @@ import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.SeededRandom;
-import org.baton.simulator.platform.SimulatedNetwork;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A restart keeps the jars that the group retains, and needs no others. */
+/** A restart needs no jar, and keeps those that the group retains. */
 final class RestartJarTest {
   private static final int JAR_BYTES = 8 << 20;
   private static final int FREE_BYTES = 7 << 20;
 
   @Test
-  void candidateThatCannotSpoolAJarYieldsToAnotherMember() {
+  void candidateThatCannotSpoolAJarRollsNothingBack() {
     runScript(
         3,
         cluster -> {
@@ -48,7 +45,26 @@ final class RestartJarTest {
           awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
           cluster.runFor(Duration.ofSeconds(10));
           assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
-          assertThat(restarted.getFirst().isRunning()).isFalse();
+          assertThat(cluster.listActive()).isEqualTo(restarted);
+        });
+  }
+
+  @Test
+  void jarThatNoMemberCanSpoolIsNotRolledBack() {
+    runScript(
+        3,
+        cluster -> {
+          ModuleSpec module = installJar(cluster);
+          List<SimulatedMember> restarted =
+              restart(cluster, losePowerWithLongestArchiveFirst(cluster));
+
+          restarted.forEach(it -> it.getProcess().setTemporaryDirectoryFull(true));
+          cluster.runFor(TIMEOUT);
+          restarted.forEach(it -> it.getProcess().setTemporaryDirectoryFull(false));
+          cluster.runFor(TIMEOUT);
+
+          assertThat(cluster.listActive()).isEqualTo(restarted);
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
         });
   }
 
@@ -97,11 +113,9 @@ final class RestartJarTest {
         });
   }
 
-  /** With {@code deletesJar}, no directory has the jar. Otherwise no member can load it. */
   @ParameterizedTest
-  @CsvSource({"3, false", "3, true", "1, false", "1, true"})
-  void survivorsOutlastAForcedRestartWithAModuleThatLoadsNowhere(
-      int hostCount, boolean deletesJar) {
+  @ValueSource(ints = {1, 3})
+  void survivorsOutlastAForcedRestartWithAModuleThatLoadsNowhere(int hostCount) {
     runScript(
         RestartScripts.createSettings(3).withHostCount(hostCount),
         cluster -> {
@@ -111,18 +125,56 @@ final class RestartJarTest {
           List<SimulatedMember> members = cluster.listActive();
           cluster.runFor(Duration.ofSeconds(1));
           losePower(cluster, members);
-          if (deletesJar) {
-            members.forEach(
-                it -> cluster.getDirectories().getFiles(it).removeFile(getFileName(module)));
-          } else {
-            cluster.getCatalog().setLoadable(jar, false);
-          }
+          cluster.getCatalog().setLoadable(jar, false);
 
           List<SimulatedMember> survivors = restart(cluster, members.subList(0, 2));
           SimulatedMember forced = RestartScripts.forceRestart(cluster, survivors);
 
-          awaitCondition(cluster, () -> cluster.listActive().equals(survivors), TIMEOUT);
-          assertThat(forced.getStatus().modules()).isNotEmpty().doesNotContain(module);
+          awaitCondition(
+              cluster,
+              () ->
+                  cluster.listActive().equals(survivors)
+                      && !forced.getStatus().modules().contains(module),
+              TIMEOUT);
+        });
+  }
+
+  /** The operator then uploads the jar again, or else rolls the module back. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, TOTAL_ORDER, sequencer, false", "3, TOTAL_ORDER, sequencer, true",
+        "1, TOTAL_ORDER, sequencer, false",
+    "3, RELIABLE_MULTICAST, grid, false", "3, RELIABLE_MULTICAST, grid, true",
+        "3, FAILURE_DETECTOR, swim, true"
+  })
+  void groupRunsWithoutAJarThatNoDirectoryHas(
+      int hostCount, ModuleKind kind, String name, boolean uploadsJar) {
+    runScript(
+        RestartScripts.createSettings(3).withHostCount(hostCount),
+        cluster -> {
+          Artifact jar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
+          ModuleSpec module = jar.selectModule(kind, name);
+          assertCompleted(Scripts.swap(cluster, module, jar));
+          List<SimulatedMember> members = cluster.listActive();
+          cluster.runFor(Duration.ofSeconds(1));
+          losePower(cluster, members);
+          members.forEach(
+              it -> cluster.getDirectories().getFiles(it).removeFile(getFileName(module)));
+
+          RestartScripts.restartAll(cluster);
+          cluster.runFor(TIMEOUT);
+          FaultyMemberRestartTest.awaitAcceptedSend(cluster, TIMEOUT);
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
+
+          if (uploadsJar) {
+            assertCompleted(Scripts.swap(cluster, module, jar));
+            cluster.runFor(Duration.ofSeconds(1));
+            assertThat(cluster.listActive())
+                .allMatch(it -> listJarFiles(cluster, it).contains(getFileName(module)));
+          } else {
+            rollBack(cluster);
+            assertThat(Scripts.getLeader(cluster).getStatus().modules()).doesNotContain(module);
+          }
         });
   }
 
@@ -160,7 +212,7 @@ final class RestartJarTest {
   /** The lagging disk has space for the new jar, but for the entries too only without the old. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void jarThatIsCopiedFirstDoesNotTakeTheSpaceOfTheEntries(boolean crashesAfterJar) {
+  void newJarDoesNotTakeTheSpaceOfTheEntries(boolean crashesAfterJar) {
     runScript(
         3,
         cluster -> {
@@ -198,117 +250,97 @@ final class RestartJarTest {
 
   /**
    * The first directory has the longest archive and a corrupt jar, and the third has no jar. The
-   * second has the only intact one. It crashes after its promise, or starts with an empty
-   * directory.
+   * second has the only intact one, and is empty during the restart.
    */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restartWaitsForTheOnlyIntactCopyOfAnActiveJar(boolean crashesAfterPromise) {
+  @Test
+  void swapSurvivesUntilTheOnlyIntactCopyOfItsJarReturns() {
     runScript(
         3,
         cluster -> {
           List<SimulatedMember> members = cluster.listActive();
           SimulatedMember holder = members.get(1);
-          cluster.getFaults().hangDisk(members.getLast(), FOREVER);
-          ModuleSpec module = installJar(cluster);
-          cluster.getFaults().hangDisk(holder, FOREVER);
-          cluster.runFor(Duration.ofMillis(300));
-          losePower(cluster, members);
-          cluster.getFaults().liftAll();
+          ModuleSpec module = installJarAndLosePower(cluster, members);
           cluster.getDirectories().flipBit(members.getFirst(), getFileName(module), 500);
           SimulatedDisk intactFiles = cluster.getDirectories().copyDirectory(holder);
-          if (!crashesAfterPromise) {
-            cluster.getDirectories().emptyDirectory(holder);
-          }
-          SimulatedNetwork network = cluster.getWorld().getNetwork();
-          network.setInterceptor(
-              frame ->
-                  frame.source().getNodeIndex() == holder.getIndex()
-                          && frame.getByteCount() > 10_000
-                      ? Scripts.dropFrame(frame)
-                      : frame);
+          cluster.getDirectories().emptyDirectory(holder);
+          RestartScripts.restartAll(cluster);
+          cluster.runFor(TIMEOUT);
+          FaultyMemberRestartTest.awaitAcceptedSend(cluster, TIMEOUT);
 
-          List<SimulatedMember> restarted = restart(cluster, members);
-          cluster.runFor(Duration.ofSeconds(crashesAfterPromise ? 2 : 10));
-          losePower(cluster, List.of(restarted.get(1)));
-          RestartScripts.assertNoGroupForms(
-              cluster, List.of(restarted.getFirst(), restarted.getLast()));
+          SimulatedMember emptied = cluster.getMembers().get(1);
+          SoleVoterTest.leave(cluster, emptied);
+          cluster.getDirectories().restoreDirectory(emptied, intactFiles);
+          restart(cluster, List.of(emptied));
 
-          network.setInterceptor(UnaryOperator.identity());
-          if (!crashesAfterPromise) {
-            cluster.getDirectories().restoreDirectory(holder, intactFiles);
-          }
-          restart(cluster, List.of(restarted.get(1)));
-          awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
+          awaitCondition(
+              cluster, () -> !listJarFiles(cluster, members.getLast()).isEmpty(), TIMEOUT);
+          cluster.runFor(Duration.ofSeconds(10));
           assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
         });
   }
 
-  /** Otherwise the loss of the source could leave a swap's commit without any copy of its jar. */
+  /**
+   * The third directory copies the entries of a swap, and then the only holder of its jar is lost.
+   */
   @Test
-  void restartCopiesAnActiveJarBeforeTheEntriesThatNeedIt() {
-    assertJarPrecedesEntries(false);
-  }
-
-  @Test
-  @KnownIssue(
-      value = "H64: a disk without space for the jar beside a dropped one copies the entries first",
-      failure = "Expecting actual: \\[.jar_\\w+.\\] to contain exactly .*")
-  void diskWithADroppedJarCopiesAnActiveJarBeforeTheEntriesThatNeedIt() {
-    assertJarPrecedesEntries(true);
-  }
-
-  /** The second directory lacks the last entries too, and is the one that can store them. */
-  @Test
-  void diskWithoutSpaceForAnActiveJarCopiesNoEntriesThatNeedIt() {
+  void lossOfAJarDuringTheCopyDoesNotBlockTheRestart() {
     runScript(
         3,
         cluster -> {
           List<SimulatedMember> members = cluster.listActive();
-          installJarAndLosePower(cluster, members);
+          ModuleSpec module = installJarAndLosePower(cluster, members);
+          cluster.getDirectories().getFiles(members.get(1)).removeFile(getFileName(module));
           SimulatedDisk files = cluster.getDirectories().getFiles(members.getLast());
           List<String> earlierFiles = files.listFiles();
-          files.setCapacityBytes(files.getUsedBytes() + FREE_BYTES);
-
-          SimulatedMember second = restart(cluster, members).get(1);
-          cluster.getFaults().slowDisk(second, Duration.ofMillis(500), Duration.ofSeconds(4));
-          while (cluster.listActive().isEmpty()) {
-            assertThat(files.listFiles())
-                .filteredOn(it -> it.startsWith("g000000000001_"))
-                .isSubsetOf(earlierFiles);
-            cluster.runEvents(1, TIMEOUT);
-          }
-          files.setCapacityBytes(Long.MAX_VALUE);
-        });
-  }
-
-  private static void assertJarPrecedesEntries(boolean isDiskFull) {
-    runScript(
-        3,
-        cluster -> {
-          List<SimulatedMember> members = cluster.listActive();
-          SimulatedMember lagging = members.getLast();
-          if (isDiskFull) {
-            installJar(cluster);
-            cluster.runFor(Duration.ofSeconds(1));
-            cluster.getFaults().hangDisk(lagging, FOREVER);
-            rollBack(cluster);
-          }
-          ModuleSpec module = installJarAndLosePower(cluster, members);
-          SimulatedDisk files = cluster.getDirectories().getFiles(lagging);
-          List<String> earlierFiles = files.listFiles();
-          assertThat(listJarFiles(cluster, lagging)).hasSize(isDiskFull ? 1 : 0);
-          if (isDiskFull) {
-            files.setCapacityBytes(files.getUsedBytes() + FREE_BYTES);
-          }
-
-          restart(cluster, members);
+          SimulatedMember holder = restart(cluster, members).getFirst();
           while (files.listFiles().stream()
               .noneMatch(it -> it.endsWith(".segment") && !earlierFiles.contains(it))) {
             cluster.runEvents(1, TIMEOUT);
           }
 
-          assertThat(listJarFiles(cluster, lagging)).containsExactly(getFileName(module));
+          losePower(cluster, List.of(holder));
+          cluster.getDirectories().emptyDirectory(holder);
+          restart(cluster, List.of(holder));
+
+          awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
+          FaultyMemberRestartTest.awaitAcceptedSend(cluster, TIMEOUT);
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
+        });
+  }
+
+  /** One former archive member has the only jar, and cannot spool it. */
+  @Test
+  void formerArchiveMemberKeepsAJarThatItsSuccessorsLack() {
+    runScript(
+        7,
+        cluster -> {
+          ModuleSpec module = installJar(cluster);
+          cluster.runFor(Duration.ofSeconds(1));
+          List<SimulatedMember> members = cluster.listActive();
+          List<SimulatedMember> holders = listArchiving(cluster);
+          // Its archive is then too short for a candidate.
+          cluster.getFaults().hangDisk(holders.getFirst(), FOREVER);
+          cluster.runFor(Duration.ofMillis(300));
+          losePower(cluster, members);
+          cluster.getFaults().liftAll();
+          holders
+              .subList(1, 3)
+              .forEach(it -> cluster.getDirectories().getFiles(it).removeFile(getFileName(module)));
+          SimulatedMember holder =
+              restart(cluster, members).get(members.indexOf(holders.getFirst()));
+          holder.getProcess().setTemporaryDirectoryFull(true);
+          cluster.getFaults().failSnapshots(holder, TIMEOUT);
+          cluster.runFor(TIMEOUT);
+
+          assertThat(cluster.listActive()).hasSize(7);
+          assertThat(holder.isArchiveMember()).isFalse();
+          assertThat(listJarFiles(cluster, holder)).containsExactly(getFileName(module));
+
+          holder.getProcess().setTemporaryDirectoryFull(false);
+          awaitCondition(
+              cluster, () -> listJarFiles(cluster, holder).isEmpty(), TIMEOUT.multipliedBy(4));
+          assertThat(listArchiving(cluster)).allMatch(it -> listJarFiles(cluster, it).size() == 1);
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
         });
   }
 

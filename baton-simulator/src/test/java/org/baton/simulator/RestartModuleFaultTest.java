@@ -31,6 +31,7 @@ import org.baton.spi.ModuleFactory;
 import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.testing.KnownIssue;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,7 +137,7 @@ final class RestartModuleFaultTest {
         });
   }
 
-  /** The other hosts answer the candidate, but are admitted only after two faults on its host. */
+  /** The other hosts answer the candidate, but are admitted only after a fault on its host. */
   @Test
   void failuresOnTheCandidatesHostRollNothingBack() {
     runScript(
@@ -158,7 +159,7 @@ final class RestartModuleFaultTest {
           restart(cluster, members);
           Scripts.awaitCondition(
               cluster,
-              () -> cluster.listRunning().stream().filter(it -> countFaults(it) > 0).count() >= 2,
+              () -> cluster.listRunning().stream().anyMatch(it -> countFaults(it) > 0),
               TIMEOUT);
           cluster.runFor(Duration.ofSeconds(2));
           network.setInterceptor(UnaryOperator.identity());
@@ -226,6 +227,30 @@ final class RestartModuleFaultTest {
 
           assertThat(Scripts.getLeader(cluster).getStatus().modules()).doesNotContain(module);
         });
+  }
+
+  @Test
+  @KnownIssue(
+      value = "O38: one node without the module leaves half of a small grid to the repair",
+      failure = ".*host-shared.* to contain: \\[grid@.*")
+  void gridThatFailsOnOneOfThreeRunningHostsIsNotRolledBack() {
+    runScript(
+        createSettings(3).withHostCount(3),
+        cluster -> {
+          ModuleSpec module = installModule(cluster, "grid");
+          failOn(cluster.getMembers().getFirst());
+          // Each view change creates new instances.
+          SoleVoterTest.leave(cluster, joinMember(cluster));
+          cluster.runFor(TIMEOUT);
+
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
+        });
+  }
+
+  private static SimulatedMember joinMember(Cluster cluster) {
+    SimulatedMember joiner = cluster.getFaults().join();
+    Scripts.awaitCondition(cluster, joiner::isActive, TIMEOUT);
+    return joiner;
   }
 
   @Test

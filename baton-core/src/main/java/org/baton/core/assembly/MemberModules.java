@@ -123,7 +123,6 @@ record MemberModules(
                       deliveryQueue,
                       joinClient,
                       terminator,
-                      library,
                       status);
               return new RestartModule(
                   context, local, protocolExecutor, startup, admission, archive, stateTransfer);

@@ -9,8 +9,11 @@ public interface Replacement {
   Service<Replacement, Service.None, Events> SERVICE =
       Service.of(Replacement.class, Service.None.class, Events.class);
 
-  /** Tells whether each module that the group has installed runs here, or has failed here. */
+  /** Tells whether each installed module runs here, has failed here, or awaits its start. */
   boolean isRunningCurrentModules();
+
+  /** Returns the installations that run here, and await their start in the group. */
+  List<Long> listStartedInstallationIds();
 
   /** Returns this member's recent faults of the installed modules. */
   List<ModuleFault> listFaults();

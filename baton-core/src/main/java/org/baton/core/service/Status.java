@@ -13,6 +13,7 @@ import org.baton.spi.service.Round;
  * @param orderableBytes its shared memory for blocks after {@code executedSlot}, or Long.MAX_VALUE
  * @param multicastFailing the node's blocks or runs have lately moved by repair alone
  * @param orderingStallNanos how long the log has advanced without its oldest message
+ * @param startedInstallationIds those that run on it, and await their start in the group
  * @param suspectIds the nodes that its failure detector suspects
  * @param silenceNanos by node id, the silences that it observes and that no tolerated pause
  *     explains
@@ -34,6 +35,7 @@ public record Status(
     boolean multicastFailing,
     long orderingStallNanos,
     List<ModuleFault> moduleFaults,
+    List<Long> startedInstallationIds,
     List<Long> suspectIds,
     Map<Long, Long> silenceNanos,
     List<Long> reachedIds,

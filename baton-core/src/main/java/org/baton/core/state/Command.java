@@ -157,6 +157,9 @@ public sealed interface Command {
   record RecordLocalFailure(long installationId, Installation.LocalFailure failure)
       implements Command {}
 
+  /** All nodes run these installations. See {@link Installation#awaitsStart}. */
+  record ConfirmStarts(List<Long> installationIds) implements Command {}
+
   /** An installation is faulty for the whole group, which therefore installs its fallback. */
   record ReportFault(ModuleKind kind, long installationId, String reason) implements Command {}
 

@@ -97,8 +97,9 @@ public record Deployment(
     return collectJarHashes(getAcceptedModules());
   }
 
-  public Set<String> getActiveJarHashes() {
-    return collectJarHashes(getModules());
+  /** See {@link Installation#awaitsStart}. */
+  public boolean awaitsStarts() {
+    return installations.stream().anyMatch(Installation::awaitsStart);
   }
 
   private static Set<String> collectJarHashes(Collection<ModuleSpec> modules) {

@@ -79,6 +79,20 @@ final class DeploymentEditor {
                 : it);
   }
 
+  /** Prepares the modules for a new generation, which has loaded none of them. */
+  void inheritModules() {
+    abortPendingSwap("the group restarted from disk");
+    installations.replaceAll((_, it) -> it.withPendingStart());
+  }
+
+  void confirmStarts(List<Long> installationIds) {
+    installations.replaceAll(
+        (_, it) ->
+            it.awaitsStart() && installationIds.contains(it.installationId())
+                ? it.withConfirmedStart()
+                : it);
+  }
+
   void restartModule(Command.RestartModule request) {
     if (getInstallation(request.kind()).instanceId() == request.instanceId()) {
       restart(request.kind());
@@ -218,6 +232,9 @@ final class DeploymentEditor {
       abortSwap(new Command.AbortSwap(swap.getId(), "the group has rolled back " + failed.spec()));
     }
     reinstall(failed.fallback());
+    if (failed.awaitsStart()) {
+      installations.put(fault.kind(), getInstallation(fault.kind()).withPendingStart());
+    }
     record(
         new SwapRecord(
             "automatic-" + lastModuleId,

@@ -11,13 +11,17 @@ import org.baton.api.Peer;
  * @param installationId identifies this installation of {@code spec}; the id of its first instance
  * @param instanceId the id of the current instance, which changes with the roster
  * @param lastFailure the last failure that was local to one host
+ * @param awaitsStart the generation has inherited it, and it has yet to run on all nodes at once.
+ *     Until then no view, joiner or archive waits for it, and only a failure on all nodes rolls it
+ *     back
  */
 public record Installation(
     ModuleSpec spec,
     ModuleSpec fallback,
     long installationId,
     long instanceId,
-    Optional<LocalFailure> lastFailure) {
+    Optional<LocalFailure> lastFailure,
+    boolean awaitsStart) {
   /**
    * A failure that the group remembers, because the process that saw it may end or lose its term.
    *
@@ -32,15 +36,26 @@ public record Installation(
   }
 
   public Installation(ModuleSpec spec, ModuleSpec fallback, long installationId, long instanceId) {
-    this(spec, fallback, installationId, instanceId, Optional.empty());
+    this(spec, fallback, installationId, instanceId, Optional.empty(), false);
   }
 
   Installation withInstance(long newInstanceId) {
-    return new Installation(spec, fallback, installationId, newInstanceId, lastFailure);
+    return new Installation(
+        spec, fallback, installationId, newInstanceId, lastFailure, awaitsStart);
   }
 
   Installation withFailure(LocalFailure failure) {
-    return new Installation(spec, fallback, installationId, instanceId, Optional.of(failure));
+    return new Installation(
+        spec, fallback, installationId, instanceId, Optional.of(failure), awaitsStart);
+  }
+
+  /** Forgets the last failure, which a start on all nodes has refuted. */
+  Installation withConfirmedStart() {
+    return new Installation(spec, fallback, installationId, instanceId);
+  }
+
+  Installation withPendingStart() {
+    return new Installation(spec, fallback, installationId, instanceId, lastFailure, true);
   }
 
   /** Tells whether a rollback would install different code or parameters. */

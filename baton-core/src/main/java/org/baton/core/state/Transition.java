@@ -80,6 +80,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.AbortSwap abort -> editor.abortSwap(abort);
         case Command.RestartModule request -> editor.restartModule(request);
         case Command.RecordLocalFailure failure -> editor.recordFailure(failure);
+        case Command.ConfirmStarts starts -> editor.confirmStarts(starts.installationIds());
         case Command.ReportFault fault -> editor.rollBack(fault);
       }
     }
@@ -108,6 +109,16 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
     editor.advanceSwap(membership.voters());
     GroupState next = new GroupState(membership, editor.build(), views.build(), shutdown);
     return new Transition(next.equals(current) ? current : next, swapEvents);
+  }
+
+  /** Returns what a restart from disk makes of the modules of {@code last}. */
+  public static Transition inheritModules(GroupState last, long recoveredIndex) {
+    List<SwapRecord> swapEvents = new ArrayList<>();
+    DeploymentEditor editor =
+        new DeploymentEditor(last.deployment(), recoveredIndex, swapEvents::add);
+    editor.inheritModules();
+    return new Transition(
+        new GroupState(last.membership(), editor.build(), last.durability()), swapEvents);
   }
 
   private static boolean hasOtherLeader(Membership before, Membership after) {

@@ -256,7 +256,9 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     retirementTimer.scheduleIfIdle(Archiver.RETRY_DELAY_NANOS);
   }
 
-  /** A restart needs a former archive member's files until its successors have snapshots. */
+  /**
+   * A restart needs a former archive member's files until its successors have snapshots and jars.
+   */
   private void retireFormerArchives() {
     if (!isArchiving) {
       mayHaveArchives =
@@ -277,6 +279,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
             .toList();
     return current.established()
         && !current.prepared()
+        && !requireNonNull(gate).getState().deployment().awaitsStarts()
         && current.record().hasVoter(local.self().id())
         && records.getSyncedRevision() == current.getRevision()
         && synced.containsAll(current.getArchiveMembers());

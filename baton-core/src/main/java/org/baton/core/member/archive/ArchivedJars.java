@@ -15,14 +15,16 @@ import org.baton.core.service.SwapPreparation;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Installation;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.storage.record.LogEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the group's jars into one archive. A restart needs the jars of the active modules, and
- * replays every slot that any archive holds. So the archive writes no slot whose state has such a
- * jar before that jar is on its disk.
+ * Copies the group's jars into one archive. A completed swap must survive a restart, which replays
+ * every slot that any archive holds. So the archive writes no slot before the jars of its modules.
+ * Those of a module that {@linkplain Installation#awaitsStart awaits its start} stay in the earlier
+ * archives' directories instead.
  */
 final class ArchivedJars {
   private final JarLibrary library;
@@ -69,7 +71,12 @@ final class ArchivedJars {
         library.findJar(hash).ifPresent(source -> startWrite(hash, source));
       }
     }
-    if (listUnsyncedHashes(deployment.getModules()).isEmpty()) {
+    List<ModuleSpec> startedModules =
+        deployment.installations().stream()
+            .filter(it -> !it.awaitsStart())
+            .map(Installation::spec)
+            .toList();
+    if (listUnsyncedHashes(startedModules).isEmpty()) {
       maxPosition = null;
       hasInitialJars = true;
     } else if (maxPosition == null) {

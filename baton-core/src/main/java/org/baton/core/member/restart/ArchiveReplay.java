@@ -12,56 +12,46 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.baton.api.Application;
 import org.baton.api.Departure;
-import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
-import org.baton.core.member.transfer.JarLibrary;
 import org.baton.core.platform.Disk;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot.DeliveredRun;
 import org.baton.core.state.ArchivePosition;
-import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.Generation;
 import org.baton.core.state.GroupState;
-import org.baton.core.state.Installation;
 import org.baton.core.state.Lineage;
-import org.baton.core.state.PendingSwap;
 import org.baton.core.state.Transition;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.storage.record.ArchivedSlot;
 import org.baton.core.storage.record.EndMark;
 import org.baton.core.storage.record.SnapshotHeader;
 import org.baton.core.storage.record.WithheldSwaps;
-import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 
 /**
  * Restores an archive into the application, and derives the state in which the next generation
  * starts. The replay runs on the delivery thread; the results are read after it.
  */
 final class ArchiveReplay implements ReplayPort.Replay {
-  private static final Logger LOG = PlainTextLogger.getLogger(ArchiveReplay.class);
 
   private final DataDirectory directory;
   private final StoredHistory history;
-  private final List<String> jarHashes;
+
   private final Map<Long, Long> senderSequences = new HashMap<>();
-  private final List<String> verifiedJarHashes = new ArrayList<>();
+
   private final AtomicLong stepCount = new AtomicLong();
   private WithheldSwaps withheldSwaps = WithheldSwaps.NONE;
-  private final List<SwapRecord> swapEvents = new ArrayList<>();
+
   private @Nullable GroupState lastState;
   private ReplayObserver observer = (_, _, _) -> {};
 
-  ArchiveReplay(Disk disk, StoredHistory history, List<String> jarHashes) {
-    this.jarHashes = jarHashes;
+  ArchiveReplay(Disk disk, StoredHistory history) {
     this.directory = new DataDirectory(disk, stepCount::incrementAndGet);
     this.history = history;
   }
@@ -84,9 +74,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
                   extent, start, (slot, index) -> replaySlot(slot, index, application)));
       position = extent.end();
     }
-    abortPendingSwap(position.lastIndex());
-    rollBackModulesWithoutJar(position.lastIndex());
-    readJars();
+
     return position.lastIndex();
   }
 
@@ -100,28 +88,12 @@ final class ArchiveReplay implements ReplayPort.Replay {
         history.getGeneration(), history.getEnd().lastIndex(), history.getEnd().slotIndex());
   }
 
-  /**
-   * The library reads the jars again, because the heap may not hold all of them. One of the
-   * callbacks runs once it no longer needs the files.
-   */
-  void addJarsTo(JarLibrary library, Runnable onStored, Consumer<String> onFailure) {
-    if (verifiedJarHashes.isEmpty()) {
-      onStored.run();
-      return;
-    }
-    String hash = verifiedJarHashes.removeFirst();
-    library.addJar(
-        hash,
-        directory::readVerifiedJar,
-        () -> addJarsTo(library, onStored, onFailure),
-        reason ->
-            onFailure.accept("it cannot spool the jar " + hash + " for the restart: " + reason));
-  }
-
   /** {@code fenced} is the highest record among the members that promised the generation. */
   EpochStart createEpochStart(
       Peer founder, Restart restart, ViewRecord fenced, Optional<Integer> forcedArchiveSize) {
-    GroupState last = requireNonNull(lastState);
+    Transition inherited =
+        Transition.inheritModules(requireNonNull(lastState), restart.recoveredIndex());
+    GroupState last = inherited.state();
     List<Departure> departures = listDepartures(last, fenced, restart);
     ViewRecord record =
         new ViewRecord(
@@ -137,7 +109,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
     Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
     GroupState first = last.startGeneration(founder, departures, durability);
     List<SwapRecord> swaps =
-        Stream.concat(withheldSwaps.events().stream(), swapEvents.stream()).toList();
+        Stream.concat(withheldSwaps.events().stream(), inherited.swapEvents().stream()).toList();
     return EpochStart.startGeneration(
         first, Optional.of(new EpochStart.RestartNotice(restart, swaps)));
   }
@@ -192,44 +164,6 @@ final class ArchiveReplay implements ReplayPort.Replay {
   private void finishCallbacks() {
     var _ = Thread.interrupted();
     stepCount.incrementAndGet();
-  }
-
-  private void abortPendingSwap(long lastIndex) {
-    PendingSwap swap = requireNonNull(lastState).deployment().pendingSwap().orElse(null);
-    if (swap != null) {
-      applyCommand(new Command.AbortSwap(swap.getId(), "the group restarted from disk"), lastIndex);
-    }
-  }
-
-  /** No member could load such a module, and no new archive could become complete. */
-  private void rollBackModulesWithoutJar(long lastIndex) {
-    for (ModuleKind kind : ModuleKind.values()) {
-      Installation current = requireNonNull(lastState).deployment().getInstallation(kind);
-      while (current.hasFallback()
-          && current.spec().hasArtifact()
-          && !jarHashes.contains(current.spec().artifactHash())) {
-        String reason = "no data directory that answered in the restart holds its jar";
-        applyCommand(new Command.ReportFault(kind, current.installationId(), reason), lastIndex);
-        current = requireNonNull(lastState).deployment().getInstallation(kind);
-      }
-    }
-  }
-
-  private void applyCommand(Command command, long lastIndex) {
-    Transition transition =
-        Transition.apply(requireNonNull(lastState), List.of(command), lastIndex, _ -> 0);
-    swapEvents.addAll(transition.swapEvents());
-    lastState = transition.state();
-  }
-
-  private void readJars() throws IOException {
-    for (String hash : requireNonNull(lastState).deployment().getRetainedJarHashes()) {
-      if (jarHashes.contains(hash)) {
-        verifiedJarHashes.add(directory.readVerifiedJar(hash).getHash());
-      } else {
-        LOG.error("no data directory that has answered holds the jar {}", hash);
-      }
-    }
   }
 
   /** Every former voter departs, with the last of its messages that the archive holds. */

@@ -158,10 +158,7 @@ final class Candidacy {
     }
   }
 
-  /**
-   * Starts again with a new ballot if the end of the available history has changed, or a jar is
-   * gone.
-   */
+  /** Starts again with a new ballot if the end of the available history has changed. */
   private Optional<Decision> advanceProposal(Proposal original, RestartStatusTable table) {
     ViewRecord record = original.record();
     long generation = record.version().generation();
@@ -172,12 +169,6 @@ final class Candidacy {
             .filter(
                 it ->
                     it.generation().equals(original.history().generation()) && it.end().equals(end))
-            .filter(
-                it ->
-                    original
-                        .history()
-                        .listMissingJarHashes()
-                        .containsAll(it.listMissingJarHashes()))
             .orElse(null);
     if (history == null || table.getFencedGeneration() > generation) {
       ballot = null;

@@ -10,11 +10,9 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
-import org.baton.api.Artifact;
 import org.baton.core.member.restart.Inventory.Extent;
 import org.baton.core.platform.Disk;
 import org.baton.core.platform.ProgressDisk;
@@ -36,7 +34,7 @@ import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
 
-/** Verifies, reads and copies the archives and jars that a restart needs. Every method blocks. */
+/** Verifies, reads and copies the archives that a restart needs. Every method blocks. */
 final class DataDirectory {
   private static final Logger LOG = PlainTextLogger.getLogger(DataDirectory.class);
 
@@ -45,7 +43,6 @@ final class DataDirectory {
     void run() throws IOException;
   }
 
-  private final Disk baseDisk;
   private final Disk disk;
   private final ArchiveCatalog catalog;
   private boolean readFailed;
@@ -56,7 +53,7 @@ final class DataDirectory {
 
   /** {@code onProgress} runs before each operation on {@code baseDisk}. */
   DataDirectory(Disk baseDisk, Runnable onProgress) {
-    this.baseDisk = baseDisk;
+
     this.disk = new ProgressDisk(baseDisk, onProgress);
     this.catalog = new ArchiveCatalog(disk);
   }
@@ -65,15 +62,15 @@ final class DataDirectory {
   Inventory inspectFiles() throws AccessDeniedException {
     List<Archive> archives = new ArrayList<>();
     List<Extent> extents = new ArrayList<>();
-    List<String> jarHashes = new ArrayList<>();
+
     tryRead(() -> archives.addAll(catalog.listArchives()));
-    tryRead(() -> jarHashes.addAll(catalog.listJarHashes()));
+
     for (Archive archive : archives) {
       tryRead(() -> extents.add(inspectArchive(archive)));
     }
     List<EndMark> endMarks = new ArrayList<>();
     tryRead(() -> EndMark.read(disk).ifPresent(endMarks::add));
-    return new Inventory(extents, jarHashes.stream().filter(this::verifyJar).toList(), endMarks);
+    return new Inventory(extents, endMarks);
   }
 
   /** Treats an I/O error as damage, because a failing disk must still answer for its member. */
@@ -96,24 +93,6 @@ final class DataDirectory {
 
   boolean hasReadFailed() {
     return readFailed;
-  }
-
-  private boolean verifyJar(String hash) {
-    try {
-      catalog.readJar(hash);
-      return true;
-    } catch (IOException e) {
-      LOG.warn("data directory {}: {}", disk, e.getMessage());
-      return false;
-    }
-  }
-
-  Artifact readVerifiedJar(String hash) throws StaleInventoryException {
-    try {
-      return catalog.readJar(hash);
-    } catch (IOException e) {
-      throw new StaleInventoryException(e);
-    }
   }
 
   GroupState readState(Extent extent) throws IOException {
@@ -171,18 +150,6 @@ final class DataDirectory {
           readVerified(
               extent,
               () -> FileCopy.exportSegment(getArchive(extent), position, extent.end(), output));
-      case StoredFile.Jar(String hash) -> exportJar(hash, output);
-    }
-  }
-
-  /** Streams the jar, because a download ends if the whole read precedes its first byte. */
-  private void exportJar(String hash, OutputStream output) throws IOException {
-    try (InputStream input = catalog.openJar(hash)) {
-      input.transferTo(output);
-    } catch (IOException e) {
-      // The inventory is stale only if the file has failed, and not the output.
-      var _ = readVerifiedJar(hash);
-      throw e;
     }
   }
 
@@ -212,21 +179,13 @@ final class DataDirectory {
       StoredFile file, Generation generation, LocalMember writer, InputStream input)
       throws IOException {
     try (input) {
-      if (file instanceof StoredFile.Jar(String hash)) {
-        Artifact jar = new Artifact(input.readAllBytes());
-        if (baseDisk.equals(writer.platform().getDisk().orElseThrow())) {
-          trimHistory(writer, jar.getByteCount());
-        }
-        catalog.writeJar(jar);
-        return new Inventory(List.of(), List.of(hash));
-      }
       return importArchive(file, catalog.createArchive(generation, writer), input);
     }
   }
 
   /** See {@link HistoryRetention#trimHistory}. */
-  void trimHistory(LocalMember owner, long extraBytes) throws IOException {
-    new HistoryRetention(disk, owner.config(), owner.platform()::nanoTime).trimHistory(extraBytes);
+  void trimHistory(LocalMember owner) throws IOException {
+    new HistoryRetention(disk, owner.config(), owner.platform()::nanoTime).trimHistory(0);
   }
 
   private Inventory importArchive(StoredFile file, Archive archive, InputStream input)
@@ -275,10 +234,6 @@ final class DataDirectory {
     disk.syncDirectory();
   }
 
-  void deleteJarsExcept(List<String> hashes) throws IOException {
-    catalog.deleteJarsExcept(Set.copyOf(hashes));
-  }
-
   void retireArchives(List<Extent> extents, long epochSeconds) throws IOException {
     for (Extent extent : extents) {
       getArchive(extent).retire(epochSeconds);
@@ -298,8 +253,8 @@ final class DataDirectory {
   }
 
   private Extent inspectArchive(Archive archive) throws IOException {
-    var jarTracker = new RequiredJars.Tracker();
-    ArchiveState state = archive.inspect(jarTracker);
+
+    ArchiveState state = archive.inspect();
     Stream.concat(state.warnings().stream(), state.damage().stream())
         .forEach(fault -> LOG.warn("data directory {}: {}", disk, fault));
     Extent extent =
@@ -311,8 +266,7 @@ final class DataDirectory {
             state.end(),
             state.damage().isPresent(),
             state.syncedEnd(),
-            MemberSample.EMPTY,
-            jarTracker.getLatest());
+            MemberSample.EMPTY);
     return extent.generation().hasFounder() ? extent : extent.withMembers(sampleMembers(extent));
   }
 

@@ -182,7 +182,6 @@ record DirectoryContents(
         Optional.of(record.revertForcedRestart()),
         new Inventory(
             remaining,
-            inventory.jarHashes(),
             inventory.endMarks().stream()
                 .filter(it -> it.generation().number() != forced.generation())
                 .toList()));

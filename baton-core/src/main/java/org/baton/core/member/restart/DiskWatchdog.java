@@ -20,21 +20,29 @@ final class DiskWatchdog {
   private static final Logger LOG = PlainTextLogger.getLogger(DiskWatchdog.class);
   private static final long TIMEOUT_SECONDS = 30;
 
+  /** An export is slow if it averages less, once it has run for {@link #SLOW_SECONDS}. */
+  private static final long MIN_EXPORT_BYTES_PER_SECOND = 1 << 20;
+
+  static final long SLOW_SECONDS = 2;
+
   /** A queued or running task. Thread-safe. */
   static final class Task implements AutoCloseable {
     private final AtomicLong idleSeconds = new AtomicLong();
+    private final AtomicLong exportedBytes = new AtomicLong();
     private volatile boolean isFinished;
+    private long exportSeconds = -1;
 
     void recordProgress() {
       idleSeconds.set(0);
     }
 
-    /** Returns a stream on which each write counts as progress. */
+    /** Returns a stream on which each write counts as progress, and as exported bytes. */
     OutputStream watchWrites(OutputStream output) {
       return new FilterOutputStream(output) {
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
           recordProgress();
+          exportedBytes.addAndGet(length);
           out.write(bytes, offset, length);
         }
       };
@@ -51,6 +59,7 @@ final class DiskWatchdog {
   private final Peer self;
   private final String activity;
   private boolean isHung;
+  private boolean wasSlow;
 
   /** {@code activity} names the tasks in the log. */
   DiskWatchdog(ModuleContext context, LocalMember local, String activity) {
@@ -66,6 +75,17 @@ final class DiskWatchdog {
     return task;
   }
 
+  Task startExport() {
+    Task task = startTask();
+    task.exportSeconds = 0;
+    return task;
+  }
+
+  /** Tells whether any export has been slow. */
+  boolean wasSlow() {
+    return wasSlow;
+  }
+
   /** Tells whether an unfinished task has made no progress for {@link #TIMEOUT_SECONDS}. */
   boolean isHung() {
     return isHung;
@@ -79,7 +99,13 @@ final class DiskWatchdog {
   /** Counts ticks, so that a pause of the whole process is no timeout. */
   private void checkProgress() {
     tasks.removeIf(task -> task.isFinished);
-    tasks.forEach(task -> task.idleSeconds.incrementAndGet());
+    for (Task task : tasks) {
+      task.idleSeconds.incrementAndGet();
+      if (task.exportSeconds >= 0 && ++task.exportSeconds > SLOW_SECONDS) {
+        wasSlow |=
+            task.exportedBytes.get() < (task.exportSeconds - 1) * MIN_EXPORT_BYTES_PER_SECOND;
+      }
+    }
     if (!tasks.isEmpty()) {
       timer.schedule(SECONDS.toNanos(1));
     }

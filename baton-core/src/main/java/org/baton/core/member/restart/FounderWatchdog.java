@@ -67,7 +67,7 @@ final class FounderWatchdog {
    * replayed.
    */
   RestartStatus createResignedStatus(Optional<RestartStatus.Known> known) {
-    Inventory inventory = new Inventory(List.of(), List.of(), List.of(replay.getEndMark()));
+    Inventory inventory = new Inventory(List.of(), List.of(replay.getEndMark()));
     return new RestartStatus(
         RestartStatus.Phase.WAITING,
         known,
@@ -77,6 +77,7 @@ final class FounderWatchdog {
         Optional.empty(),
         Optional.empty(),
         true,
-        resignationCount);
+        resignationCount,
+        false);
   }
 }

@@ -1,12 +1,13 @@
 package org.baton.core.member.restart;
 
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.baton.api.Snapshot;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.MonitoredExport;
@@ -28,17 +29,17 @@ final class HistoryCopier {
   private final DiskWatchdog watchdog;
   private final FileTransfer<StoredFile> transfer;
 
-  /** The copied jars for which no entries have been copied yet. */
-  private final List<String> prefetchedJarHashes = new ArrayList<>();
-
   private Inventory inventory = Inventory.EMPTY;
   private Inventory spooled = Inventory.EMPTY;
   private @Nullable SpoolOverlay overlay;
   private Inventory.@Nullable Extent onlySnapshot;
+  private PooledHistory.@Nullable Offer download;
+
   private boolean copying;
   private boolean failed;
-  private boolean copiesJarsFirst = true;
+
   private int failedDownloadCount;
+  private int lastDownloadId;
 
   /** {@code onStaleInventory} gets the message of a {@link StaleInventoryException}. */
   HistoryCopier(
@@ -64,7 +65,7 @@ final class HistoryCopier {
   }
 
   private Snapshot prepareExport(StoredFile file, Consumer<String> onStaleInventory) {
-    DiskWatchdog.Task task = watchdog.startTask();
+    DiskWatchdog.Task task = watchdog.startExport();
     Snapshot writer =
         output -> {
           try (task) {
@@ -80,6 +81,10 @@ final class HistoryCopier {
   /** Tells whether this member can neither serve nor store the files of its inventory. */
   boolean isDiskHung() {
     return watchdog.isHung();
+  }
+
+  boolean wasDiskSlow() {
+    return watchdog.wasSlow();
   }
 
   Inventory getInventory() {
@@ -98,45 +103,20 @@ final class HistoryCopier {
   /**
    * Returns true if the data directory has caught up with {@code history}, and otherwise copies
    * files until a failure.
-   *
-   * <p>Entries may include an undelivered commit, so they follow their active jars, as in a running
-   * archive. After a failure they come first if that can free space, because only they make the
-   * dropped jars obsolete. A snapshot has only durable commits.
    */
   boolean copyTail(PooledHistory history) {
     List<PooledHistory.Offer> offers = history.listTailOffers(inventory);
-    if (offers.isEmpty()) {
-      prefetchedJarHashes.clear();
-    } else if (!copying) {
+    if (!offers.isEmpty() && !copying) {
       StoredHistory.assemble(history.listExtents(inventory))
           .map(it -> it.extents().getFirst())
           .filter(it -> !it.equals(onlySnapshot))
           .ifPresent(this::deleteFilesBefore);
-      if (failed && !copying && history.mayMakeFilesObsolete(inventory)) {
-        copiesJarsFirst = false;
-        deleteJarsExcept(
-            offers.getFirst().file() instanceof StoredFile.Jar
-                ? history.listRequiredJarHashes()
-                : inventory.jarHashes().stream()
-                    .filter(it -> !prefetchedJarHashes.contains(it))
-                    .filter(it -> !history.isJarAheadOfEntries(it, inventory))
-                    .toList());
-      }
     }
-    List<PooledHistory.Offer> jarOffers =
-        copiesJarsFirst && offers.stream().anyMatch(it -> it.file() instanceof StoredFile.Segment)
-            ? history.listActiveJarOffers(inventory)
-            : List.of();
     copyFile(
-        jarOffers.isEmpty() ? offers : jarOffers,
+        offers,
         history,
         getDisk(),
         added -> {
-          if (jarOffers.isEmpty()) {
-            prefetchedJarHashes.clear();
-          } else {
-            prefetchedJarHashes.addAll(added.jarHashes());
-          }
           inventory = inventory.merge(added);
           copyTail(history);
         });
@@ -150,8 +130,7 @@ final class HistoryCopier {
     }
     Inventory readable = inventory.merge(spooled);
     Optional<StoredHistory> stored = StoredHistory.assemble(history.listExtents(readable));
-    List<PooledHistory.Offer> offers =
-        history.listOffers(stored.map(StoredHistory::getEnd), readable.jarHashes());
+    List<PooledHistory.Offer> offers = history.listOffers(stored.map(StoredHistory::getEnd));
     copyFile(
         offers,
         history,
@@ -168,7 +147,7 @@ final class HistoryCopier {
       deleteSpooledFiles();
       return Optional.empty();
     }
-    return Optional.of(new ArchiveReplay(overlay, stored.get(), readable.jarHashes()));
+    return Optional.of(new ArchiveReplay(overlay, stored.get()));
   }
 
   /** Ends all transfers, and deletes their spool files. */
@@ -196,45 +175,49 @@ final class HistoryCopier {
         _ -> {});
   }
 
-  /** Frees space. The last entry in this directory must need none of the other jars. */
-  private void deleteJarsExcept(List<String> requiredHashes) {
-    if (requiredHashes.containsAll(inventory.jarHashes())) {
-      return;
-    }
-    inventory = inventory.retainJars(requiredHashes);
-    copying = true;
-    DiskWatchdog.Task task = watchdog.startTask();
-    runDiskTask(
-        task,
-        () -> {
-          openDirectory(task).deleteJarsExcept(requiredHashes);
-          return requiredHashes;
-        },
-        _ -> {});
-  }
-
-  /** Does nothing during another copy. A failed download is repeated with the next offer. */
+  /**
+   * Does nothing during another copy, unless its source has turned out slower than another. A
+   * failed download is repeated with the next offer.
+   */
   private void copyFile(
       List<PooledHistory.Offer> offers,
       PooledHistory history,
       Disk target,
       Consumer<Inventory> onCopied) {
-    if (offers.isEmpty() || copying) {
+    List<PooledHistory.Offer> fastOffers =
+        offers.stream().filter(it -> !history.isSlow(it.member())).toList();
+    boolean isOvertaken =
+        download != null
+            && history.isSlow(download.member())
+            && !fastOffers.isEmpty()
+            && failedDownloadCount < fastOffers.size();
+    if (offers.isEmpty() || (copying && !isOvertaken)) {
       return;
     }
     copying = true;
-    PooledHistory.Offer offer = offers.get(failedDownloadCount % offers.size());
+    PooledHistory.Offer offer =
+        Stream.concat(fastOffers.stream(), offers.stream())
+            .distinct()
+            .toList()
+            .get(failedDownloadCount % offers.size());
+    int downloadId = ++lastDownloadId;
+    download = offer;
     LOG.debug("{} copies {} from {}", local.self(), offer.file(), offer.member());
     transfer.download(
         offer.member(),
         offer.file(),
         FileTransfer.Priority.FOREGROUND,
         input -> {
+          if (downloadId != lastDownloadId) {
+            closeQuietly(input);
+            return;
+          }
+          download = null;
           DiskWatchdog.Task task = watchdog.startTask();
           runDiskTask(
               task,
               () -> {
-                openDirectory(task).trimHistory(local, 0);
+                openDirectory(task).trimHistory(local);
                 return new DataDirectory(target, task::recordProgress)
                     .importFile(
                         offer.file(),
@@ -244,7 +227,11 @@ final class HistoryCopier {
               },
               onCopied);
         },
-        this::onDownloadFailed);
+        reason -> {
+          if (downloadId == lastDownloadId) {
+            onDownloadFailed(reason);
+          }
+        });
   }
 
   private DataDirectory openDirectory(DiskWatchdog.Task task) {
@@ -275,13 +262,21 @@ final class HistoryCopier {
   private void onDownloadFailed(String reason) {
     LOG.warn("{} cannot download a file for the restart: {}", local.self(), reason);
     failedDownloadCount++;
+    download = null;
     copying = false;
   }
 
   private void deleteSpooledFiles() {
-    try (SpoolOverlay _ = overlay) {
-      overlay = null;
-      spooled = Inventory.EMPTY;
+    closeQuietly(overlay);
+    overlay = null;
+    spooled = Inventory.EMPTY;
+  }
+
+  private static void closeQuietly(@Nullable Closeable spool) {
+    try {
+      if (spool != null) {
+        spool.close();
+      }
     } catch (IOException e) {
       LOG.warn("cannot close a spool file", e);
     }

@@ -9,7 +9,7 @@ import org.baton.core.state.MemberSample;
 import org.baton.core.storage.record.EndMark;
 
 /** What a data directory holds intact. */
-record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> endMarks) {
+record Inventory(List<Extent> extents, List<EndMark> endMarks) {
   static final Inventory EMPTY = new Inventory(List.of(), List.of());
 
   /**
@@ -20,7 +20,6 @@ record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> end
    * @param damaged synced entries may be missing after {@code end}
    * @param syncedEnd a power loss may erase the later entries, although they are readable
    * @param members identifies the history if {@code generation} has no founder
-   * @param requiredJars follows from the last state in this extent
    */
   record Extent(
       String archiveName,
@@ -30,28 +29,15 @@ record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> end
       ArchivePosition end,
       boolean damaged,
       ArchivePosition syncedEnd,
-      MemberSample members,
-      RequiredJars requiredJars) {
+      MemberSample members) {
     Extent withMembers(MemberSample sample) {
       return new Extent(
-          archiveName,
-          generation,
-          hasSnapshot,
-          start,
-          end,
-          damaged,
-          syncedEnd,
-          sample,
-          requiredJars);
+          archiveName, generation, hasSnapshot, start, end, damaged, syncedEnd, sample);
     }
 
     boolean continuesFrom(ArchivePosition position) {
       return !start.isAfter(position) && end.isAfter(position);
     }
-  }
-
-  Inventory(List<Extent> extents, List<String> jarHashes) {
-    this(extents, jarHashes, List.of());
   }
 
   List<Extent> listExtents(Generation generation) {
@@ -82,24 +68,13 @@ record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> end
         .toList();
   }
 
-  /** Tells whether the last state of any extent needs the jar {@code hash}. */
-  boolean requiresJar(String hash) {
-    return extents.stream().anyMatch(it -> it.requiredJars().hashes().contains(hash));
-  }
-
   Inventory remove(List<Extent> deleted) {
-    return new Inventory(
-        extents.stream().filter(it -> !deleted.contains(it)).toList(), jarHashes, endMarks);
-  }
-
-  Inventory retainJars(List<String> hashes) {
-    return new Inventory(extents, jarHashes.stream().filter(hashes::contains).toList(), endMarks);
+    return new Inventory(extents.stream().filter(it -> !deleted.contains(it)).toList(), endMarks);
   }
 
   Inventory merge(Inventory other) {
     return new Inventory(
         Stream.concat(extents.stream(), other.extents.stream()).toList(),
-        Stream.concat(jarHashes.stream(), other.jarHashes.stream()).toList(),
         Stream.concat(endMarks.stream(), other.endMarks.stream()).toList());
   }
 }

@@ -17,7 +17,7 @@ import org.baton.core.state.Generation;
  */
 record PooledHistory(
     Generation generation, ArchivePosition end, List<Source> sources, List<Long> memberIds) {
-  record Source(Peer member, Inventory inventory) {}
+  record Source(Peer member, Inventory inventory, boolean isSlow) {}
 
   record Offer(Peer member, StoredFile file) {}
 
@@ -44,6 +44,10 @@ record PooledHistory(
         .start();
   }
 
+  boolean isSlow(Peer member) {
+    return sources.stream().anyMatch(it -> it.isSlow() && it.member().equals(member));
+  }
+
   /** Tells whether an archive has synced entries after {@code end}, and lost them since. */
   boolean endsBeforeMark() {
     return sources.stream()
@@ -66,7 +70,7 @@ record PooledHistory(
             .filter(extent -> !extent.start().isAfter(end))
             .map(Extent::syncedEnd)
             .max(Comparator.comparingLong(ArchivePosition::slotIndex));
-    return listOffers(localEnd, local.jarHashes());
+    return listOffers(localEnd);
   }
 
   /** Tells whether {@code local} holds the end durably. */
@@ -75,12 +79,12 @@ record PooledHistory(
   }
 
   /** Returns the alternatives for the next file that a member lacks, or none. */
-  List<Offer> listOffers(Optional<ArchivePosition> localEnd, List<String> localJarHashes) {
+  List<Offer> listOffers(Optional<ArchivePosition> localEnd) {
     if (localEnd.isEmpty()) {
       return listNewestSnapshots();
     }
     if (!end.isAfter(localEnd.get())) {
-      return listJarOffers(listRequiredJarHashes(), localJarHashes);
+      return List.of();
     }
     List<Offer> segments =
         listFiles(
@@ -89,73 +93,6 @@ record PooledHistory(
                     .filter(extent -> extent.continuesFrom(localEnd.get()))
                     .map(extent -> new StoredFile.Segment(extent, localEnd.get())));
     return segments.isEmpty() ? listNewestSnapshots() : segments;
-  }
-
-  List<Offer> listActiveJarOffers(Inventory local) {
-    return listJarOffers(getRequiredJars().activeHashes(), local.jarHashes());
-  }
-
-  /**
-   * Tells whether {@code local} has a dropped jar, or may need a snapshot that replaces its own.
-   */
-  boolean mayMakeFilesObsolete(Inventory local) {
-    return !listRequiredJarHashes().containsAll(local.jarHashes())
-        || listExtents(local).stream().allMatch(it -> getNewestSnapshot().isAfter(it.syncedEnd()));
-  }
-
-  /**
-   * Tells whether only the entries that {@code local} lacks need the active jar {@code hash}. It
-   * must also be in a source whose own entries need it, because that one does not delete it.
-   */
-  boolean isJarAheadOfEntries(String hash, Inventory local) {
-    List<Extent> extents = listExtents(local);
-    // Entries that continue no snapshot may lack the state that names their jars.
-    boolean isLastStateKnown =
-        StoredHistory.assemble(extents)
-            .filter(stored -> extents.stream().noneMatch(it -> it.end().isAfter(stored.getEnd())))
-            .isPresent();
-    return isLastStateKnown
-        && getRequiredJars().activeHashes().contains(hash)
-        && !local.requiresJar(hash)
-        && sources.stream()
-            .map(Source::inventory)
-            .anyMatch(it -> it.jarHashes().contains(hash) && it.requiresJar(hash));
-  }
-
-  private List<Offer> listJarOffers(List<String> hashes, List<String> localJarHashes) {
-    return listFiles(
-        inventory ->
-            inventory.jarHashes().stream()
-                .filter(hashes::contains)
-                .filter(hash -> !localJarHashes.contains(hash))
-                .map(StoredFile.Jar::new));
-  }
-
-  /** A directory may also have jars that the group has dropped, or never accepted. */
-  List<String> listRequiredJarHashes() {
-    return getRequiredJars().hashes();
-  }
-
-  /** Returns the required jars that no source has. */
-  List<String> listMissingJarHashes() {
-    return listRequiredJarHashes().stream()
-        .filter(hash -> sources.stream().noneMatch(it -> it.inventory().jarHashes().contains(hash)))
-        .toList();
-  }
-
-  /** Returns a missing jar of an active module, which a replay would roll back. */
-  Optional<String> findMissingActiveJar() {
-    return listMissingJarHashes().stream()
-        .filter(getRequiredJars().activeHashes()::contains)
-        .findFirst();
-  }
-
-  private RequiredJars getRequiredJars() {
-    return selectExtents()
-        .map(Extent::requiredJars)
-        .filter(it -> it.slotIndex() <= end.slotIndex())
-        .max(Comparator.comparingLong(RequiredJars::slotIndex))
-        .orElse(RequiredJars.UNKNOWN);
   }
 
   private List<Offer> listNewestSnapshots() {

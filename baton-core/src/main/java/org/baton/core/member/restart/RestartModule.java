@@ -80,6 +80,8 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private boolean replaying;
   private boolean entered;
   private boolean resigned;
+  private boolean wasRecordSlow;
+  private int unsyncedRoundCount;
   private int roundCount;
   private int resignationCount;
 
@@ -240,7 +242,9 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
         entered ? Optional.empty() : candidate,
         candidacy.getUnmetRequirement(),
         readFailed,
-        resignationCount);
+        resignationCount,
+        // An operator has chosen the forced member.
+        forceRequest == null && (wasRecordSlow || copier.wasDiskSlow()));
   }
 
   /** A hung disk may have the only copy of the last messages, so its member stays silent. */
@@ -257,6 +261,9 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
       return;
     }
     roundTimer.schedule(entered ? ENTERED_ROUND_NANOS : ROUND_NANOS);
+    unsyncedRoundCount =
+        entered || records.getSynced().equals(records.getLatest()) ? 0 : unsyncedRoundCount + 1;
+    wasRecordSlow |= unsyncedRoundCount * ROUND_NANOS > SECONDS.toNanos(DiskWatchdog.SLOW_SECONDS);
     if (isDiskHung()) {
       withdraw("its data directory hangs");
       return;

@@ -35,8 +35,7 @@ record RestartQuorum(
         .or(this::findUnsealedView)
         .or(this::findMissingVoters)
         .or(this::findMissingArchives)
-        .or(this::findMissingHistory)
-        .or(this::findMissingJar);
+        .or(this::findMissingHistory);
   }
 
   /** Prefers the candidate's unmet requirement, because only that member asks everyone. */
@@ -177,23 +176,6 @@ record RestartQuorum(
         ? Optional.of(
             "entries after index " + lastIndex + " are missing" + describeMissing(holders))
         : Optional.empty();
-  }
-
-  /** An unforced restart gives up an active jar only if no archive can have it. */
-  private Optional<String> findMissingJar() {
-    if (!table.listMembers(hasAnswered.and(RestartStatus::isStalled)).isEmpty()) {
-      return Optional.empty();
-    }
-    return table
-        .findHistory()
-        .flatMap(PooledHistory::findMissingActiveJar)
-        .flatMap(
-            hash ->
-                listArchiveViews().stream()
-                    .map(this::countArchives)
-                    .filter(it -> !it.silent().isEmpty() || !it.faulty().isEmpty())
-                    .findFirst()
-                    .map(it -> "found no intact copy of the jar " + hash + describeMissing(it)));
   }
 
   private Generation getGeneration() {

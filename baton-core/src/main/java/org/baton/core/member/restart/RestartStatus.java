@@ -18,6 +18,8 @@ import org.baton.core.storage.record.MemberRecord;
  * @param candidate the member that it expects to restart the group
  * @param unmetRequirement why it does not restart the group, if it is the candidate
  * @param resignationCount how many founders it knows to have timed out since the last view
+ * @param isDiskSlow its record or an export has been slow, so other candidates and sources come
+ *     first
  */
 record RestartStatus(
     Phase phase,
@@ -28,7 +30,8 @@ record RestartStatus(
     Optional<Peer> candidate,
     Optional<String> unmetRequirement,
     boolean readFailed,
-    int resignationCount) {
+    int resignationCount,
+    boolean isDiskSlow) {
   enum Phase {
     /** Not admitted. Every identity that has used its directory has stopped for good. */
     WAITING,

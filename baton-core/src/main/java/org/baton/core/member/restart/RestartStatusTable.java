@@ -126,6 +126,7 @@ final class RestartStatusTable {
         .max(
             Comparator.comparing((Entry it) -> it.status().phase() == RestartStatus.Phase.WAITING)
                 .thenComparing(it -> !it.status().copyFailed())
+                .thenComparing(it -> !it.status().isDiskSlow())
                 .thenComparing(RestartStatusTable::hasOwnBallot)
                 .thenComparing(it -> !hasFailedAsFounder(it.status(), generation))
                 .thenComparing(it -> !isSealedVoter(it.status()))
@@ -155,7 +156,10 @@ final class RestartStatusTable {
   Optional<PooledHistory> findHistory() {
     List<PooledHistory.Source> sources =
         selectEntries(it -> !it.inventory().equals(Inventory.EMPTY))
-            .map(it -> new PooledHistory.Source(it.member(), it.status().inventory()))
+            .map(
+                it ->
+                    new PooledHistory.Source(
+                        it.member(), it.status().inventory(), it.status().isDiskSlow()))
             .toList();
     long number = findArchiveGeneration().orElse(record.version().generation());
     List<Extent> snapshots =

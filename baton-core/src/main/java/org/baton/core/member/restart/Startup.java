@@ -1,6 +1,5 @@
 package org.baton.core.member.restart;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -17,7 +16,6 @@ import org.baton.core.member.join.FoundingSettings;
 import org.baton.core.member.join.JoinClient;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.member.service.OwnNode;
-import org.baton.core.member.transfer.JarLibrary;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.state.Durability;
 import org.baton.core.state.Lineage;
@@ -44,7 +42,7 @@ public final class Startup {
   private final ReplayPort application;
   private final JoinClient joinClient;
   private final Consumer<Termination> terminator;
-  private final JarLibrary library;
+
   private final ReplayObserver replayObserver;
   private final OwnNode node;
   private final DiskQueue diskQueue;
@@ -67,14 +65,13 @@ public final class Startup {
       ReplayPort application,
       JoinClient joinClient,
       Consumer<Termination> terminator,
-      JarLibrary library,
       ReplayObserver replayObserver) {
     this.local = local;
     this.protocolExecutor = protocolExecutor;
     this.application = application;
     this.joinClient = joinClient;
     this.terminator = terminator;
-    this.library = library;
+
     this.replayObserver = replayObserver;
     this.directoryReader = new DirectoryReader(context, local, protocolExecutor);
     this.diskQueue =
@@ -155,26 +152,12 @@ public final class Startup {
           }
           return 0;
         },
-        () ->
-            protocolExecutor.execute(
-                () -> storeJars(replay, () -> enterGeneration(replay, restart, fenced))));
+        () -> protocolExecutor.execute(() -> enterGeneration(replay, restart, fenced)));
   }
 
   /** Returns the restart for which this member has begun to replay the archive. */
   Optional<Restart> getReplayedRestart() {
     return replayedRestart;
-  }
-
-  /**
-   * Entering the generation deletes the downloaded files, and makes this member the only source of
-   * the jars. If it cannot store one, another member must become the candidate.
-   */
-  private void storeJars(ArchiveReplay replay, Runnable onStored) {
-    if (isReplayAbandoned()) {
-      terminateToRejoin(requireNonNull(abandonmentReason));
-    } else {
-      replay.addJarsTo(library, onStored, this::terminateToRejoin);
-    }
   }
 
   /**

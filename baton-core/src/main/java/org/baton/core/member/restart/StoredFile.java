@@ -9,6 +9,4 @@ sealed interface StoredFile {
 
   /** The segment of {@code extent} that has the first entry after {@code position}. */
   record Segment(Extent extent, ArchivePosition position) implements StoredFile {}
-
-  record Jar(String hash) implements StoredFile {}
 }

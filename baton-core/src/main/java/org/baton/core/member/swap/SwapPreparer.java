@@ -106,10 +106,7 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
             .anyMatch(swap -> swap.id().equals(swapId));
   }
 
-  /**
-   * In a restart, a failed load counts too, because the first view may need this member. It then
-   * votes with the module stopped, as the candidate would.
-   */
+  /** Ignores the modules that {@linkplain Installation#awaitsStart await their start}. */
   public boolean hasLoadedModules() {
     return hasLoadedModules;
   }
@@ -132,10 +129,9 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
     hasLoadedModules = true;
     for (Installation installation : current.deployment().installations()) {
       loaded.preload(installation.fallback());
-      if (!loaded.preload(installation.spec())) {
-        hasLoadedModules &= current.isProvisional() && loaded.hasFailed(installation.spec());
-        if (current.membership().learners().contains(self)
-            && !awaitsSecondFault(current, installation)) {
+      if (!loaded.preload(installation.spec()) && !installation.awaitsStart()) {
+        hasLoadedModules = false;
+        if (current.membership().learners().contains(self)) {
           terminateIfUnloadable(installation.spec());
         }
       }
@@ -148,17 +144,6 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
         .isEmpty()) {
       preparation = prepareSwap(swap, current.membership().voters().size());
     }
-  }
-
-  /**
-   * A restart's candidate, or a sole voter on which the module has failed, rolls it back only if
-   * this learner reports its fault too.
-   */
-  private static boolean awaitsSecondFault(GroupState state, Installation installation) {
-    List<Peer> voters = state.membership().voters();
-    return state.isProvisional()
-        || (voters.size() == 1
-            && installation.lastFailure().filter(it -> it.isOn(voters.getFirst())).isPresent());
   }
 
   /**

@@ -1,8 +1,11 @@
 package org.baton.core.member.transfer;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -12,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -28,6 +32,7 @@ import org.baton.core.service.ModuleLibrary.Results;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.SwapProposal;
+import org.baton.core.storage.record.ArchiveCatalog;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.text.ThrowableCopy;
@@ -36,6 +41,7 @@ import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -48,6 +54,8 @@ public final class JarLibrary implements ProtocolModule {
   /** A member briefly holds three copies of a jar, which may take half of its heap. */
   public static final int HEAP_BYTES_PER_JAR_BYTE = 6;
 
+  private static final long REFETCH_DELAY_NANOS = SECONDS.toNanos(5);
+
   /** A module's code, which does not depend on its parameters. */
   private record CodeKey(ModuleKind kind, String name, String hash) {
     static CodeKey of(ModuleSpec spec) {
@@ -55,15 +63,7 @@ public final class JarLibrary implements ProtocolModule {
     }
   }
 
-  /** Reads a jar from the data directory, on a background thread. */
-  @FunctionalInterface
-  public interface ArchiveReader {
-    Artifact readJar(String hash) throws IOException;
-  }
-
   private record Waiter(ModuleSpec spec, Results results) {}
-
-  private record PendingImport(Runnable onStored, Consumer<String> onFailure) {}
 
   private static final class Code {
     final ModuleSpec spec;
@@ -79,6 +79,8 @@ public final class JarLibrary implements ProtocolModule {
   private final Platform platform;
   private final Executor protocolExecutor;
   private final JarStore jars;
+  private final Timer refetchTimer;
+  private final Set<String> importingHashes = ConcurrentHashMap.newKeySet();
 
   /** One for each chunk on the heap, so that all loads together hold at most the largest jar. */
   private final Semaphore heapPermits = new Semaphore(MAX_CHUNK_COUNT);
@@ -86,15 +88,25 @@ public final class JarLibrary implements ProtocolModule {
   private final Map<CodeKey, Code> codes = new LinkedHashMap<>();
   private final Map<String, List<ModuleSpec>> pinnedModules = new TreeMap<>();
 
-  private final Map<String, PendingImport> importsByHash = new TreeMap<>();
+  /** The jars of this member's first state, which an earlier member may have archived here. */
+  private Set<String> initialHashes = Set.of();
+
   private Set<ModuleSpec> retainedModules = new LinkedHashSet<>();
   private @Nullable Deployment deployment;
+  private boolean hasRefetched;
 
   public JarLibrary(ModuleContext context, LocalMember local, Executor protocolExecutor) {
 
     this.platform = local.platform();
     this.protocolExecutor = protocolExecutor;
     jars = new JarStore(context, local, protocolExecutor, this::onJarSettled);
+    refetchTimer =
+        new Timer(
+            context,
+            () -> {
+              hasRefetched = true;
+              fetchRetainedJars();
+            });
     context.provide(ModuleLibrary.SERVICE, new Provider(context, Runnable::run));
     context.subscribe(OwnNode.SERVICE, new GroupEvents());
   }
@@ -124,7 +136,7 @@ public final class JarLibrary implements ProtocolModule {
       startLoading(code, null);
       return;
     }
-    Content jar = jars.fetchJar(spec.artifactHash());
+    Content jar = fetchJar(spec.artifactHash());
     if (jar.isComplete()) {
       startLoading(code, jar);
     }
@@ -151,23 +163,46 @@ public final class JarLibrary implements ProtocolModule {
         .map(jar -> () -> readJar(hash, jar));
   }
 
-  /**
-   * Adds a jar from the archive, before the group's first state, which must retain it. {@code
-   * archive} must stay readable until one of the callbacks has run.
-   */
-  public void addJar(
-      String hash, ArchiveReader archive, Runnable onStored, Consumer<String> onFailure) {
-    importsByHash.put(hash, new PendingImport(onStored, onFailure));
-    jars.addJar(
-        hash,
+  private void fetchRetainedJars() {
+    retainedModules.stream()
+        .filter(ModuleSpec::hasArtifact)
+        .forEach(spec -> fetchJar(spec.artifactHash()));
+  }
+
+  /** Asks the other members and the data directory at once, so that a slow disk delays nothing. */
+  private Content fetchJar(String hash) {
+    if (jars.findJar(hash) == null && initialHashes.contains(hash) && importingHashes.add(hash)) {
+      platform
+          .getDisk()
+          .map(ArchiveCatalog::new)
+          .ifPresent(it -> platform.getDiskExecutor().execute(() -> importJar(it, hash)));
+    }
+    return jars.fetchJar(hash);
+  }
+
+  /** Blocks. The import ends the download, so it starts only after a first read has succeeded. */
+  private void importJar(ArchiveCatalog catalog, String hash) {
+    Content.Producer producer =
         output -> {
-          heapPermits.acquireUninterruptibly(MAX_CHUNK_COUNT);
-          try {
-            archive.readJar(hash).openStream().transferTo(output);
-          } finally {
-            heapPermits.release(MAX_CHUNK_COUNT);
+          try (InputStream input = catalog.openJar(hash)) {
+            input.transferTo(output);
           }
-        });
+        };
+    try {
+      producer.writeTo(OutputStream.nullOutputStream());
+      protocolExecutor.execute(
+          () -> {
+            if (isRetained(hash)) {
+              jars.addJar(hash, producer);
+            }
+          });
+    } catch (NoSuchFileException _) {
+      // Only archive members store jars.
+    } catch (IOException e) {
+      LOG.warn("cannot read the jar {} from the data directory: {}", hash, e.toString());
+    } finally {
+      importingHashes.remove(hash);
+    }
   }
 
   /** Holds the jars of a local request until {@link #unpinJars}. */
@@ -187,7 +222,7 @@ public final class JarLibrary implements ProtocolModule {
 
   /** Drops all jars and factories. Called when the member terminates. */
   public void close() {
-    importsByHash.clear();
+
     jars.close();
     codes.clear();
   }
@@ -200,6 +235,20 @@ public final class JarLibrary implements ProtocolModule {
   }
 
   private void onJarSettled(String hash, Content jar) {
+    if (jar.getFailure() != null
+        && deployment != null
+        && deployment.awaitsStarts()
+        && deployment.getAcceptedJarHashes().contains(hash)) {
+      // Its only holder may have yet to join. A failed load on all nodes would undo the swap.
+      if (hasRefetched) {
+        LOG.error(
+            "the jar {} is missing since the restart: {}; start a member whose data directory has it, swap it in again, or roll its module back",
+            hash,
+            jar.getFailure());
+      }
+      refetchTimer.scheduleIfIdle(REFETCH_DELAY_NANOS);
+      return;
+    }
     for (Code code : List.copyOf(codes.values())) {
       if (code.spec.artifactHash().equals(hash) && !code.loading) {
         String failure = jar.getFailure();
@@ -209,11 +258,6 @@ public final class JarLibrary implements ProtocolModule {
           failLoading(code, failure);
         }
       }
-    }
-    PendingImport pending = importsByHash.remove(hash);
-    if (pending != null) {
-      Optional.ofNullable(jar.getFailure())
-          .ifPresentOrElse(pending.onFailure(), pending.onStored());
     }
   }
 
@@ -325,13 +369,14 @@ public final class JarLibrary implements ProtocolModule {
     @Override
     public void onState(GroupState state, Roster roster) {
 
+      if (deployment == null) {
+        initialHashes = state.deployment().getRetainedJarHashes();
+      }
       deployment = state.deployment();
       retainedModules = deployment.getRetainedModules();
       jars.setGroup(roster, deployment.pendingSwap());
       dropUnusedCode();
-      retainedModules.stream()
-          .filter(ModuleSpec::hasArtifact)
-          .forEach(spec -> jars.fetchJar(spec.artifactHash()));
+      fetchRetainedJars();
     }
   }
 }

@@ -245,6 +245,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     boolean archivesState =
         startsEpoch
             || state.getEpoch() != before.state().getEpoch()
+            || state.deployment().awaitsStarts() != before.state().deployment().awaitsStarts()
             || !state.deployment().history().equals(before.state().deployment().history());
     ExecutedSlot executed =
         new ExecutedSlot(

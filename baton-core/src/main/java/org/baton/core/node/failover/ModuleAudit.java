@@ -71,7 +71,7 @@ final class ModuleAudit {
             .flatMap(it -> it.moduleFaults().stream())
             .filter(it -> it.hasStopped(multicast))
             .count();
-    // After a restart a voter may still load the module, and no route through it works.
+    // A voter whose approval was waived may still load the module, and no route through it works.
     boolean dependsOnRepair =
         statuses.stream().allMatch(Status::runsCurrentModules)
             && 2 * statuses.stream().filter(Status::multicastFailing).count() >= voterCount
@@ -102,7 +102,10 @@ final class ModuleAudit {
   private void audit(Installation module, boolean failing, String reason, long liveNanos) {
     ModuleKind kind = module.spec().kind();
     Long auditedId = auditedInstallationIds.put(kind, module.installationId());
-    if (!failing || auditedId == null || auditedId != module.installationId()) {
+    if (!failing
+        || module.awaitsStart()
+        || auditedId == null
+        || auditedId != module.installationId()) {
       failingNanos.remove(kind);
     } else if (!replacement.isDelayedByAnotherModule(kind)
         && failingNanos.merge(kind, liveNanos, Long::sum) > FAULT_DURATION_NANOS

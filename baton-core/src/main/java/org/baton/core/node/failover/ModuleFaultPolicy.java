@@ -5,13 +5,13 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.core.service.ModuleFault;
@@ -34,9 +34,9 @@ import org.baton.spi.service.WallClock;
 /**
  * The leader's response to the module faults that members report. Faults on one host cost its
  * members their roles. Faults on two hosts, or on a majority, are the module's, and the group rolls
- * it back. A sole voter that waits for others, such as a restart's candidate, is not a majority.
- * Neither is the only node while it has other members: its delegate resigns, so that a second
- * member tries the module.
+ * it back. A sole voter that waits for others is not a majority. Neither is the only node while it
+ * has other members: its delegate resigns, so that a second member tries the module. See {@link
+ * Installation#awaitsStart} for the time after a restart.
  */
 final class ModuleFaultPolicy {
   private static final long FAILURE_EXPIRY_MICROS = HOURS.toMicros(1);
@@ -44,7 +44,9 @@ final class ModuleFaultPolicy {
   /** While a module is stopped, its record is renewed this often. */
   private static final long RENEWAL_INTERVAL_MICROS = MINUTES.toMicros(1);
 
-  /** A forced restart starts with a view of one. The survivors apply within this time after it. */
+  /**
+   * With one archive, a forced view of one awaits no voters. The survivors apply within this time.
+   */
   private static final long SURVIVOR_JOIN_NANOS = SECONDS.toNanos(5);
 
   private final Clock clock;
@@ -52,6 +54,7 @@ final class ModuleFaultPolicy {
   private final RepeatedCommand failureRecord;
   private final Statuses statuses;
   private final RepeatedCommand report;
+  private final RepeatedCommand confirmation;
   private final NodeMembers members;
 
   /** The clock starts with the term of this node side. */
@@ -65,6 +68,7 @@ final class ModuleFaultPolicy {
     this.failureRecord = new RepeatedCommand(context);
     this.statuses = context.require(Statuses.SERVICE);
     this.report = new RepeatedCommand(context);
+    this.confirmation = new RepeatedCommand(context);
     this.members = context.require(NodeMembers.SERVICE);
   }
 
@@ -79,9 +83,13 @@ final class ModuleFaultPolicy {
     }
     // The roster outlasts a takeover, so only the state names the current delegates.
     List<Peer> nodes = state.membership().nodes().stream().map(Node::toPeer).toList();
+    confirmStarts(state, nodes.size());
     for (Installation installation : state.deployment().installations()) {
       SequencedMap<Peer, ModuleFault> faults = collectFaults(installation, nodes);
-      if (faults.isEmpty() || !installation.hasFallback()) {
+      if (faults.isEmpty()
+          || !installation.hasFallback()
+          || (installation.awaitsStart()
+              && (state.awaitsVoters() || faults.size() < nodes.size()))) {
         continue;
       }
       List<Peer> failedNodes = new ArrayList<>(faults.keySet());
@@ -91,7 +99,7 @@ final class ModuleFaultPolicy {
           // The last status of another node may still be that of its former delegate.
           .filter(recorded -> !faults.containsKey(recorded) || recorded.equals(roster.getSelf()))
           .ifPresent(failedNodes::add);
-      if (isInOneDomain(failedNodes, state, roster) && !isMajority(failedNodes, state, roster)) {
+      if (isInOneDomain(failedNodes, roster) && !isMajority(failedNodes, state, roster)) {
         recordFailure(installation, faults);
         isResignationDue |= needsSuccessor(installation, faults, roster);
       } else {
@@ -101,6 +109,25 @@ final class ModuleFaultPolicy {
                 installation.installationId(),
                 faults.firstEntry().getValue().reason()));
       }
+    }
+  }
+
+  /** The first view may need a member that cannot load a module, so it precedes this. */
+  private void confirmStarts(GroupState state, int nodeCount) {
+    if (!state.deployment().awaitsStarts() || state.isProvisional()) {
+      return;
+    }
+    List<Long> reportedIds =
+        statuses.getFreshStatuses().values().stream()
+            .flatMap(it -> it.startedInstallationIds().stream())
+            .toList();
+    List<Long> ids =
+        reportedIds.stream()
+            .distinct()
+            .filter(id -> Collections.frequency(reportedIds, id) == nodeCount)
+            .toList();
+    if (!ids.isEmpty()) {
+      confirmation.submit(new Command.ConfirmStarts(ids));
     }
   }
 
@@ -171,19 +198,9 @@ final class ModuleFaultPolicy {
     return faults;
   }
 
-  /**
-   * If all voters share one host, each member is a failure domain of its own. That includes the
-   * voters of the views that a restart has inherited.
-   */
-  private static boolean isInOneDomain(List<Peer> failedNodes, GroupState state, Roster roster) {
-    Stream<Peer> recordedVoters =
-        state.durability().stream().flatMap(it -> it.record().listVoters().stream());
-    boolean hasOneHost =
-        Stream.concat(roster.getVoters().stream(), recordedVoters)
-                .map(Peer::host)
-                .distinct()
-                .count()
-            == 1;
+  /** If all voters share one host, each member is a failure domain of its own. */
+  private static boolean isInOneDomain(List<Peer> failedNodes, Roster roster) {
+    boolean hasOneHost = roster.getVoters().stream().map(Peer::host).distinct().count() == 1;
     return hasOneHost
         ? failedNodes.size() == 1
         : failedNodes.stream().map(Peer::host).distinct().count() == 1;

@@ -166,6 +166,7 @@ final class StatusReporter implements FailureDetector.Events {
         multicastGauge.isFailing() || outbox.dependsOnBypass(),
         outbox.getStallNanos(),
         replacement.listFaults(),
+        replacement.listStartedInstallationIds(),
         listSuspectIds(current),
         collectSilences(),
         liveness.listResponsiveNodes().stream()

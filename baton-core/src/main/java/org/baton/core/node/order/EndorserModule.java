@@ -66,6 +66,7 @@ public final class EndorserModule
   private boolean isCoordinator;
   private @Nullable Round proposingRound;
   private @Nullable Installation installation;
+  private boolean awaitsStarts;
   private long instanceId;
   private InstanceState instanceState = InstanceState.RUNNING;
   private long rosterChangeNanos;
@@ -103,6 +104,7 @@ public final class EndorserModule
   @Override
   public void onState(GroupState state, Roster newRoster) {
     installation = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER);
+    awaitsStarts = state.deployment().awaitsStarts();
     if (installation.installationId() > instanceId) {
       excusedMissCount = 0;
       steadyMissCount = 0;
@@ -251,6 +253,7 @@ public final class EndorserModule
   private boolean isUnexplained(long waitStartNanos) {
     return rosterChangeNanos <= waitStartNanos
         && blocks.findAwaitedPredecessor().filter(probe::mayExist).isEmpty()
+        && !awaitsStarts
         && replacement.isRunningCurrentModules()
         && !isOrderModuleStopped()
         && !replacement.isDelayedByAnotherModule(ModuleKind.TOTAL_ORDER);

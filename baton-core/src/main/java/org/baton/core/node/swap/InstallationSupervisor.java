@@ -57,6 +57,10 @@ final class InstallationSupervisor {
   }
 
   void recordStart(long instanceId) {
+    if (lastInstanceId == 0) {
+      // Only a load can fail before the first start, and that says nothing about the module.
+      faultReason = null;
+    }
     lastInstanceId = instanceId;
     stopped = false;
   }

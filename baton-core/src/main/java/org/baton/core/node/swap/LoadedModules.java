@@ -32,7 +32,7 @@ public final class LoadedModules implements ModuleLibrary.Results {
   private final Timer retryTimer;
   private final Backoff retryBackoff = new Backoff(MAX_RETRY_DELAY_NANOS);
   private final Set<ModuleSpec> recentlyFailedModules = new HashSet<>();
-  private final Set<ModuleSpec> failedModules = new HashSet<>();
+
   private final Set<ModuleSpec> requestedModules = new HashSet<>();
   private final Map<ModuleSpec, ModuleFactory> factories = new HashMap<>();
   private final Map<ModuleSpec, String> failures = new HashMap<>();
@@ -62,11 +62,6 @@ public final class LoadedModules implements ModuleLibrary.Results {
     return factories.get(spec);
   }
 
-  /** Tells whether the last completed attempt to load {@code spec} has failed. */
-  public boolean hasFailed(ModuleSpec spec) {
-    return failedModules.contains(spec);
-  }
-
   /** Returns why loading has just failed, once. A later {@link #findFactory} tries again. */
   public @Nullable String takeFailure(ModuleSpec spec) {
     return failures.remove(spec);
@@ -90,7 +85,7 @@ public final class LoadedModules implements ModuleLibrary.Results {
   /** Forgets all other modules, so that their class loaders can be collected. */
   public void retainOnly(Set<ModuleSpec> retained) {
     requestedModules.retainAll(retained);
-    failedModules.retainAll(retained);
+
     factories.keySet().retainAll(retained);
   }
 
@@ -103,7 +98,7 @@ public final class LoadedModules implements ModuleLibrary.Results {
   public void onLoaded(ModuleSpec spec, ModuleFactory factory) {
     if (requestedModules.contains(spec)) {
       factories.put(spec, factory);
-      failedModules.remove(spec);
+
       retryBackoff.reset();
       onResult.run();
     }
@@ -113,7 +108,6 @@ public final class LoadedModules implements ModuleLibrary.Results {
   public void onLoadFailed(ModuleSpec spec, String reason) {
     if (requestedModules.contains(spec)) {
       failures.put(spec, reason);
-      failedModules.add(spec);
       onResult.run();
       failures.remove(spec);
       requestedModules.remove(spec);

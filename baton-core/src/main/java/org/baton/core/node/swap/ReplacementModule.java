@@ -19,6 +19,7 @@ import org.baton.core.stack.ServiceStack;
 import org.baton.core.state.Command;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Installation;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.ModuleFrames;
@@ -88,6 +89,16 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   @Override
   public boolean isRunningCurrentModules() {
     return deployment != null && running.hasStarted(deployment);
+  }
+
+  @Override
+  public List<Long> listStartedInstallationIds() {
+    return deployment == null
+        ? List.of()
+        : deployment.installations().stream()
+            .filter(it -> it.awaitsStart() && running.isRunning(it))
+            .map(Installation::installationId)
+            .toList();
   }
 
   @Override

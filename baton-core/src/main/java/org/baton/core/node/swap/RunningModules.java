@@ -91,7 +91,7 @@ final class RunningModules {
 
   boolean hasStarted(Deployment deployment) {
     return deployment.installations().stream()
-        .allMatch(it -> isRunning(it) || getSupervisor(it).isStopped());
+        .allMatch(it -> it.awaitsStart() || isRunning(it) || getSupervisor(it).isStopped());
   }
 
   boolean hasStoppedModules() {
@@ -169,7 +169,7 @@ final class RunningModules {
     switchover.onProviderReplaced(kind);
   }
 
-  private boolean isRunning(Installation installation) {
+  boolean isRunning(Installation installation) {
     Installation current = running.get(installation.spec().kind());
     return current != null && current.instanceId() == installation.instanceId();
   }

@@ -40,7 +40,7 @@ final class ViewChanger {
   private final Archives archives;
   private final ArchivePolicy policy;
   private final DiskQuorums disks;
-  private final ForcedMemberLoad forcedMemberLoad;
+
   private final LaggardPolicy laggardPolicy;
   private final RepeatedCommand viewCommand;
   private final RepeatedCommand nomination;
@@ -56,7 +56,7 @@ final class ViewChanger {
     this.archives = context.require(Archives.SERVICE);
     this.policy = new ArchivePolicy(context);
     this.disks = new DiskQuorums(context);
-    this.forcedMemberLoad = new ForcedMemberLoad(context);
+
     this.viewCommand = new RepeatedCommand(context);
     this.nomination = new RepeatedCommand(context);
     context.subscribe(Archives.SERVICE, epoch -> durableEpoch = epoch);
@@ -64,10 +64,7 @@ final class ViewChanger {
 
   /** Takes the next step. {@code required} may be empty. */
   void run(Command.ChangeView required, GroupState state) {
-    planCommand(required, state)
-        .filter(
-            it -> !(it instanceof Command.PrepareView && forcedMemberLoad.delaysFirstView(state)))
-        .ifPresent(viewCommand::submit);
+    planCommand(required, state).ifPresent(viewCommand::submit);
   }
 
   /**

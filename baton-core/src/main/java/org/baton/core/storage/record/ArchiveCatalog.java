@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.baton.api.Artifact;
 import org.baton.core.platform.Disk;
@@ -164,15 +163,6 @@ public record ArchiveCatalog(Disk disk) {
 
   public void writeJar(Artifact jar) throws IOException {
     RecordFiles.write(disk, getJarFileName(jar.getHash()), jar.copyBytes());
-  }
-
-  public List<String> listJarHashes() throws IOException {
-    return disk.listFiles().stream()
-        .map(JAR_NAME::matcher)
-        .filter(Matcher::matches)
-        .map(it -> it.group(1))
-        .sorted()
-        .toList();
   }
 
   public Artifact readJar(String hash) throws IOException {

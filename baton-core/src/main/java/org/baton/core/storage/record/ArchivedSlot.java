@@ -65,11 +65,6 @@ public record ArchivedSlot(
     return slot;
   }
 
-  /** Returns the {@link #state} of {@code entry}, without the cost of parsing its blocks. */
-  public static Optional<GroupState> decodeState(ArchiveReader.Entry entry) throws IOException {
-    return decodePayload(entry, ArchivedSlot::state, bytes -> CODEC.decode(bytes).state());
-  }
-
   private static <T> T decodePayload(
       ArchiveReader.Entry entry,
       Function<ArchivedSlot, T> mapMigrated,

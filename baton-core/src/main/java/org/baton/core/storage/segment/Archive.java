@@ -103,11 +103,7 @@ public final class Archive {
 
   /** Reads the newest intact snapshot and all later entries, or all entries if there is none. */
   public ArchiveState inspect() throws IOException {
-    return inspect(new InspectionObserver() {});
-  }
-
-  public ArchiveState inspect(InspectionObserver observer) throws IOException {
-    return new ArchiveInspection(this, observer).inspectFiles();
+    return new ArchiveInspection(this).inspectFiles();
   }
 
   /**

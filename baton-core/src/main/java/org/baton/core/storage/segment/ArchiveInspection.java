@@ -14,14 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** Verifies everything that a restart would read from one archive. */
 final class ArchiveInspection {
   private final Archive archive;
-  private final InspectionObserver observer;
+
   private final List<String> warnings = new ArrayList<>();
   private ArchivePosition end = ArchivePosition.ORIGIN;
   private ArchivePosition syncedEnd = ArchivePosition.ORIGIN;
   private @Nullable String damage;
 
-  ArchiveInspection(Archive archive, InspectionObserver observer) {
-    this.observer = observer;
+  ArchiveInspection(Archive archive) {
     this.archive = archive;
   }
 
@@ -50,7 +49,7 @@ final class ArchiveInspection {
       throws ClosedChannelException {
     for (ArchivePosition position : snapshots.reversed()) {
       try (InputStream input = archive.openSnapshot(position)) {
-        observer.onSnapshot(position, input);
+
         input.transferTo(OutputStream.nullOutputStream());
         return Optional.of(position);
       } catch (IOException e) {
@@ -79,7 +78,7 @@ final class ArchiveInspection {
   private void readEntries(ArchiveReader reader) throws IOException {
     try {
       for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
-        observer.onEntry(entry);
+
         end = entry.position();
       }
     } finally {

@@ -79,16 +79,19 @@ public final class ArchiveReader implements Closeable {
           return entry;
         }
         lastSkippedBookmark = getBookmark();
-      } else if (next.kind() == RecordKind.DURABLE) {
-        continue;
-      } else if (next.position().equals(position)) {
-        syncedPosition = position;
-        segmentEnded = next.kind() == RecordKind.END;
-      } else {
-        throw segment.createError("a marker for " + next.position() + " follows " + position);
+      } else if (next.kind() != RecordKind.DURABLE) {
+        acceptSyncProof(next);
       }
     }
     return null;
+  }
+
+  private void acceptSyncProof(FileRecord marker) throws IOException {
+    if (!marker.position().equals(position)) {
+      throw segment.createError("a marker for " + marker.position() + " follows " + position);
+    }
+    syncedPosition = position;
+    segmentEnded = marker.kind() == RecordKind.END;
   }
 
   private Entry acceptEntry(FileRecord data) throws IOException {

@@ -88,7 +88,8 @@ class RestartStatusTableTest {
             Optional.empty(),
             Optional.empty(),
             false,
-            0),
+            0,
+            false),
         0);
   }
 
@@ -109,15 +110,7 @@ class RestartStatusTableTest {
   private static Inventory.Extent createExtent(Generation generation, long lastIndex) {
     ArchivePosition position = new ArchivePosition(7, lastIndex);
     return new Inventory.Extent(
-        "archive",
-        generation,
-        true,
-        position,
-        position,
-        false,
-        position,
-        MemberSample.EMPTY,
-        RequiredJars.UNKNOWN);
+        "archive", generation, true, position, position, false, position, MemberSample.EMPTY);
   }
 
   private static Peer createPeer(long id) {

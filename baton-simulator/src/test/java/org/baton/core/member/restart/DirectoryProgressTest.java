@@ -7,14 +7,12 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.baton.api.Artifact;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.MemberSample;
 import org.baton.core.storage.record.ArchiveCatalog;
 import org.baton.core.storage.segment.Archive;
 import org.baton.core.storage.segment.ArchiveWriter;
 import org.baton.simulator.disk.SimulatedDisk;
-import org.baton.simulator.platform.SeededRandom;
 import org.junit.jupiter.api.Test;
 
 /** The work between two progress reports of a restart does not grow with the size of its files. */
@@ -31,19 +29,6 @@ final class DirectoryProgressTest {
   private final SimulatedDisk disk = new SimulatedDisk();
   private long reportedCount;
   private long maxUnreportedCount;
-
-  @Test
-  void verificationOfAJarReportsProgress() throws IOException {
-    Artifact jar = new Artifact(new SeededRandom(1).nextBytes(CHUNK_COUNT * CHUNK_BYTES));
-    new ArchiveCatalog(disk).writeJar(jar);
-
-    long byteCount =
-        measureMaxUnreportedCount(
-            disk::getReadBytes,
-            it -> assertThat(it.inspectFiles().jarHashes()).containsExactly(jar.getHash()));
-
-    assertThat(byteCount).isBetween(1L, 2L * CHUNK_BYTES);
-  }
 
   @Test
   void exportReportsProgressWhileItSkipsEntries() throws IOException {
@@ -100,8 +85,7 @@ final class DirectoryProgressTest {
         end,
         false,
         end,
-        MemberSample.EMPTY,
-        RequiredJars.UNKNOWN);
+        MemberSample.EMPTY);
   }
 
   private static ArchivePosition createPosition(long slotIndex) {
