@@ -129,7 +129,6 @@ record MemberModules(
                       deliveryQueue,
                       joinClient,
                       terminator,
-                      library,
                       status);
               return new RestartModule(
                   context, local, protocolExecutor, startup, admission, archive, stateTransfer);

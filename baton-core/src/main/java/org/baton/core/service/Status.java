@@ -14,6 +14,7 @@ import org.baton.spi.service.Round;
  * @param maxUndurableBytes see {@link NodeMembers#getMaxUndurableBytes}
  * @param multicastFailing the node's blocks or runs have lately moved by repair alone
  * @param orderingStallNanos how long the log has advanced without its oldest message
+ * @param startedInstallationIds those that run on it, and await their start in the group
  * @param suspectIds the nodes that its failure detector suspects
  * @param silenceNanos by node id, the silences that it observes and that no tolerated pause
  *     explains
@@ -35,6 +36,7 @@ public record Status(
     boolean multicastFailing,
     long orderingStallNanos,
     List<ModuleFault> moduleFaults,
+    List<Long> startedInstallationIds,
     List<Long> suspectIds,
     Map<Long, Long> silenceNanos,
     List<Long> reachedIds,
