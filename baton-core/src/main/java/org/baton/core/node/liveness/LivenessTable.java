@@ -105,13 +105,21 @@ final class LivenessTable {
   }
 
   boolean hasMajorityWithoutSince(Set<Long> excludedIds, long sinceNanos) {
-    int responsiveCount = 0;
+    return hasMajority(this::isResponsive, excludedIds, sinceNanos);
+  }
+
+  private boolean isCutOff(PeerState state) {
+    return state.getUnansweredNanos(runningClock.getAsLong()) > timing.getGracePeriodNanos() + getMinRoundTripNanos();
+  }
+
+  private boolean hasMajority(Predicate<PeerState> isCounted, Set<Long> excludedIds, long sinceNanos) {
+    int reachedCount = 0;
     for (PeerState state : states.values()) {
-      if (isResponsive(state)) {
-        responsiveCount += countVoters(state, excludedIds, sinceNanos);
+      if (isCounted.test(state)) {
+        reachedCount += countVoters(state, excludedIds, sinceNanos);
       }
     }
-    return isMajority(responsiveCount, excludedIds);
+    return isMajority(reachedCount, excludedIds);
   }
 
   Map<Long, Long> collectSilences() {
@@ -161,15 +169,14 @@ final class LivenessTable {
     long echoNanos = heartbeat.echoNanos().orElse(PeerState.NEVER);
     // Any other echo is that of an earlier delegate's heartbeat.
     if (echoNanos >= startNanos && echoNanos <= nowNanos) {
-      long runningNanos = runningClock.getAsLong();
-      long outageNanos = Math.min(state.getUnansweredNanos(runningNanos), nowNanos - majorityNanos);
       if (echoNanos > state.getAnsweredProbeNanos()
-          && outageNanos > timing.getGracePeriodNanos() + getMinRoundTripNanos()
-          && !heartbeat.followsPause()) {
+          && !heartbeat.followsPause()
+          && isCutOff(state)
+          && !hasMajority(it -> !isCutOff(it), Set.of(), Long.MIN_VALUE)) {
         partitionEndNanos = nowNanos;
       }
       state.recordAnswer(
-          echoNanos, heartbeat.members(), nowNanos, runningNanos, updatePauseEnd(), timing);
+          echoNanos, heartbeat.members(), nowNanos, runningClock.getAsLong(), updatePauseEnd(), timing);
       // The heartbeat was sent after echoNanos, however long it has waited in a socket since.
       if (heartbeat.majorityAgeNanos() < timing.getMajorityLeaseNanos()) {
         advanceMajority(echoNanos - Math.max(heartbeat.majorityAgeNanos(), 0));

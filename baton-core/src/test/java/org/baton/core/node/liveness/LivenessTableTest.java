@@ -70,6 +70,16 @@ class LivenessTableTest {
   }
 
   @Test
+  void reconnectsAlthoughAnotherNodeHasReachedAMajorityFirst() {
+    runProbeRounds(1, 4);
+    runProbeRounds(10, 1);
+    recordHeartbeat(NODES.get(1), nowNanos, 0);
+    runProbeRounds(1, 3);
+
+    assertThat(table.isReconnecting()).isTrue();
+  }
+
+  @Test
   void nodeThatSendsButCannotReceiveIsNotResponsive() {
     long echoNanos = nowNanos;
     for (int round = 0; round < 4; round++) {
