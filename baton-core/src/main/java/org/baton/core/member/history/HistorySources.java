@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -43,12 +44,15 @@ final class HistorySources {
     Set<Peer> delegates =
         state.membership().nodes().stream().map(Node::delegate).collect(Collectors.toSet());
     // A delegate's uploads would delay its node. The last criterion spreads the readers.
-    return candidates.stream()
-        .sorted(
+    List<Peer> likelySources = candidates.stream().sorted(
             Comparator.comparing((Peer it) -> !currentIds.contains(it.id()))
                 .thenComparing(it -> !it.host().equals(self.host()))
                 .thenComparing(delegates::contains)
                 .thenComparingLong(it -> it.id() ^ self.id()))
         .toList();
+    // A member whose node has skipped does not know who was a keeper meanwhile.
+    return durability != null
+        ? likelySources
+        : Stream.concat(likelySources.stream(), roster.getMembers().stream()).distinct().toList();
   }
 }
