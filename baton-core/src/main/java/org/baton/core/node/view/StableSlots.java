@@ -1,5 +1,7 @@
 package org.baton.core.node.view;
 
+import org.baton.core.state.GroupState;
+import org.baton.core.service.NodeMembers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -21,11 +23,13 @@ final class StableSlots {
   private final GroupLog log;
   private final Statuses statuses;
   private final Flow flow;
+ private final NodeMembers ownMembers;
 
   StableSlots(ModuleContext context) {
     this.log = context.require(GroupLog.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
-    this.flow = context.require(Flow.SERVICE);
+    this.ownMembers = context.require(NodeMembers.SERVICE);
+ this.flow = context.require(Flow.SERVICE);
   }
 
   /**
@@ -73,13 +77,18 @@ final class StableSlots {
    * history, and knows no member that has joined after the epoch in which it is.
    *
    * @param voters the responsive voters, which include {@code leavers}
-   * @param settledEpoch see {@link MemberReport.Details#settledEpoch}
+   
    */
   List<ObservedMember> keepLastSource(
-      List<ObservedMember> leavers, List<ObservedMember> voters, long settledEpoch) {
+      List<ObservedMember> leavers, List<ObservedMember> voters, GroupState state) {
     if (leavers.isEmpty()) {
       return leavers;
     }
+    // A gap can start in any epoch. Only the archives hand their history on.
+    long settledEpoch =
+        state.durability().isEmpty() && voters.stream().anyMatch(it -> it.report().hasDroppedSlots())
+            ? 0
+            : ownMembers.getDelegateReport().details().settledEpoch();
     long minEpoch =
         voters.stream()
             .filter(it -> it.isLeaving() || isLagging(it))

@@ -87,7 +87,7 @@ final class ViewPlanner {
     Membership membership = state.membership();
     EvictionPolicy.Assessment assessment =
         evictionPolicy.assessMembers(membership, roster, clock.getNanos() - leaderSinceNanos);
-    List<Removal> leaves = listLeaveRequests(membership);
+    List<Removal> leaves = listLeaveRequests(state);
     List<Removal> evictions = listEvictionRequests(membership);
     removalGuard.setRequests(
         selectRemovalsOf(
@@ -190,12 +190,11 @@ final class ViewPlanner {
    * If all leave, one stays as the only voter. It has a complete archive, because a leaver's
    * application may be unable to take a snapshot. If possible, it is the leader's delegate.
    */
-  private List<Removal> listLeaveRequests(Membership membership) {
+  private List<Removal> listLeaveRequests(GroupState state) {
     long delegateId = ownMembers.getDelegateId();
     Set<Long> syncedIds = archives.listMemberIds(ArchiveMember.State.SYNCED::equals);
     List<ObservedMember> voters =
-        membership.voters().stream()
-            .flatMap(it -> statuses.findFreshReport(it.id()).stream())
+        state.membership().voters().stream().flatMap(it -> statuses.findFreshReport(it.id()).stream())
             .toList();
     List<ObservedMember> leavers =
         voters.stream()
@@ -207,8 +206,7 @@ final class ViewPlanner {
                         .thenComparing(id -> id == delegateId)))
             .limit(Math.max(voters.size() - 1, 0))
             .toList();
-    long settledEpoch = ownMembers.getDelegateReport().details().settledEpoch();
-    return stableSlots.keepLastSource(leavers, voters, settledEpoch).stream()
+    return stableSlots.keepLastSource(leavers, voters, state).stream()
         .map(it -> new Removal(it.report().memberId(), true, "it left"))
         .toList();
   }
