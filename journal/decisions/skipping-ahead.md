@@ -1,0 +1,54 @@
+# A lagging node skips ahead
+
+## The problem
+
+One host of ten with 12% of its CPU time took a group from 400,000 to about 200,000 messages/s. The stable slot was the minimum over all nodes, so every
+healthy node kept all traffic in shared memory until the starved one had executed it. A diagnostic build whose stable slot ignored the slowest node ran at the
+full rate. The laggard also held its whole backlog in one turn, and its successors rebuilt all of it.
+
+The minimum bought one property: a laggard could complete a majority after any minority had crashed, archives included. Five sets of rules protected it
+against view changes and leaves: `LaggardPolicy`, `CatchUpSources`, `LeaverSources`, the retention for leavers, and the node half of `LagPolicy`.
+
+## The design
+
+A vote needs the node's state, not the messages. So a laggard takes a snapshot of another node's state, as in Raft, and only its members need the history.
+[architecture.md](../../docs/architecture.md#lagging-nodes) has the result. These were the choices.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Which slots may be released? | Those that half of the voters have consumed | All durable ones. With `BUG_RELEASE_WHEN_DURABLE` two nodes skip different slots, the third crashes, and no survivor can deliver. Half suffices, because it intersects every majority of survivors |
+| Where does a node skip to? | A snapshot at a stable slot | The donor's executed slot, which needs no stored snapshot. It may be undurable (`BUG_SKIP_TO_EXECUTED_SLOT`), and a voter would no longer hold every unstable slot, which brings the rules about sources back |
+| How is it installed? | In place, by the code that restores a successor | As a takeover of the node by itself. Each new term restarts the swappable modules on all nodes, and a starved node skips about once a second |
+| Where is the tail? | Compressed, in the delegate's own memory | In the node's log, where a block takes four times the space, and every takeover would rebuild it |
+| Who decides on a skip? | The donor, which knows its tail | A timeout of the laggard. After a pause it expires although the backlog is already in the socket |
+| The blocks with held or unordered runs | Part of the snapshot, in parts of 512 KiB on request | Repair: their lane's other blocks may be gone. Snapshots only without such blocks: `timestamp-merge` may never allow one |
+
+The minimum over all nodes remains as a shortcut: a slot that every node has executed is stable at once. It only releases memory sooner. Without it, slow applications
+and the replay of a restart would delay promotions.
+
+A log cannot wait for the applications: 300 ms above the stable slot are 66 MB at 400,000 messages/s. Beyond a quarter of its log, a node therefore moves its
+snapshot to the durable slot. The model's `FULL_LOG` shows that a majority can still vote. The survivor without a gap is then no longer certain, and the messages are safe on the archives' disks only.
+
+## The model
+
+`model/log.pml` with `SKIPS=1` lets any member skip to any chosen slot, across two elections or a view change (up to 270,000 states). A skip that forgets the
+promise, or the slots after its target, violates `durability`. A third mutant, which kept a conflicting suffix, violated nothing within these bounds, and was dropped.
+
+`model/skip.pml` has retention, promotions and leaves, for up to five nodes (2 million states), and seven mutants that fail. It replaces `promotion.pml` and `leave.pml`.
+
+## What went wrong
+
+| Guess | What happened |
+| --- | --- |
+| Five refusals are a good reason for a forced skip | With one live source among dead ones they took 4.5 s, and a removal missed its deadline. The rule is now 500 ms after the first refusal, and every other query goes to the node that probed last |
+| A joiner may enter the view as soon as its admission is stable | A voter that was cut off for 1 s was evicted once the two older voters crashed, because no newer member had its gap. A joiner again waits 3 s for all nodes |
+| A leaver can always skip, so `LeaverSources` can go | Its members need the history, which new members lack. One rule on epochs is left, in `StableSlots.keepLastSource` |
+| A reader knows the keepers of its gap | Not those of the states that it skipped. Seeds 263 and 270 evicted a healthy member. It now asks every member last |
+| The simulator covers the snapshot's blocks | Its memory is on the heap. On real processes zstd got a heap source and a direct target, and three of four starved members failed |
+
+## Limits
+
+- The survivor without a gap is guaranteed for one minority of crashes. If the group evicts them, and a minority of the smaller view crashes before the laggards have read their gaps,
+  only members with gaps may be left. With archives the messages are on disk. A memory-only group loses them, as it does when a majority crashes.
+- A laggard whose gap nobody can serve votes until it is evicted for consuming nothing, and gets no view meanwhile. Before, it caught up from any node.
+- `BudgetExemption` stays. The slots after the stable one must still be pulled, and the idle budget of 250 kB/s would take a minute for one window.
