@@ -26,7 +26,7 @@ A vote needs the node's state, not the messages. So a laggard takes a snapshot o
 The minimum over all nodes remains as a shortcut: a slot that every node has executed is stable at once. It only releases memory sooner. Without it, slow applications
 and the replay of a restart would delay promotions.
 
-A log cannot wait for the applications: 300 ms above the stable slot are 66 MB at 400,000 messages/s. Beyond a quarter of its log, a node therefore moves its
+A log cannot wait for the applications: 300 ms above the stable slot are about 66 MB at the main job's rate. Beyond a quarter of its log, a node therefore moves its
 snapshot to the durable slot. The model's `FULL_LOG` shows that a majority can still vote. The survivor without a gap is then no longer certain, and the messages are safe on the archives' disks only.
 
 ## The model

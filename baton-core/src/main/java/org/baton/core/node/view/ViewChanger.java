@@ -40,13 +40,6 @@ final class ViewChanger {
   private final Archives archives;
   private final ArchivePolicy policy;
   private final DiskQuorums disks;
-<<<<<<< HEAD
-  private final ForcedMemberLoad forcedMemberLoad;
-
-=======
-
-  private final LaggardPolicy laggardPolicy;
->>>>>>> main
   private final RepeatedCommand viewCommand;
   private final RepeatedCommand nomination;
   private long durableEpoch;
