@@ -1,6 +1,5 @@
 package org.baton.core.member.history;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
@@ -44,12 +44,14 @@ final class HistorySources {
     Set<Peer> delegates =
         state.membership().nodes().stream().map(Node::delegate).collect(Collectors.toSet());
     // A delegate's uploads would delay its node. The last criterion spreads the readers.
-    List<Peer> likelySources = candidates.stream().sorted(
-            Comparator.comparing((Peer it) -> !currentIds.contains(it.id()))
-                .thenComparing(it -> !it.host().equals(self.host()))
-                .thenComparing(delegates::contains)
-                .thenComparingLong(it -> it.id() ^ self.id()))
-        .toList();
+    List<Peer> likelySources =
+        candidates.stream()
+            .sorted(
+                Comparator.comparing((Peer it) -> !currentIds.contains(it.id()))
+                    .thenComparing(it -> !it.host().equals(self.host()))
+                    .thenComparing(delegates::contains)
+                    .thenComparingLong(it -> it.id() ^ self.id()))
+            .toList();
     // A member whose node has skipped does not know who was a keeper meanwhile.
     return durability != null
         ? likelySources

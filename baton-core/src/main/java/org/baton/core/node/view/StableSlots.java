@@ -1,16 +1,16 @@
 package org.baton.core.node.view;
 
-import org.baton.core.state.GroupState;
-import org.baton.core.service.NodeMembers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.core.service.Flow;
 import org.baton.core.service.GroupLog;
+import org.baton.core.service.NodeMembers;
 import org.baton.core.service.ObservedMember;
 import org.baton.core.service.Status;
 import org.baton.core.service.Statuses;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
@@ -23,13 +23,13 @@ final class StableSlots {
   private final GroupLog log;
   private final Statuses statuses;
   private final Flow flow;
- private final NodeMembers ownMembers;
+  private final NodeMembers ownMembers;
 
   StableSlots(ModuleContext context) {
     this.log = context.require(GroupLog.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
     this.ownMembers = context.require(NodeMembers.SERVICE);
- this.flow = context.require(Flow.SERVICE);
+    this.flow = context.require(Flow.SERVICE);
   }
 
   /**
@@ -77,7 +77,6 @@ final class StableSlots {
    * history, and knows no member that has joined after the epoch in which it is.
    *
    * @param voters the responsive voters, which include {@code leavers}
-   
    */
   List<ObservedMember> keepLastSource(
       List<ObservedMember> leavers, List<ObservedMember> voters, GroupState state) {
@@ -86,7 +85,8 @@ final class StableSlots {
     }
     // A gap can start in any epoch. Only the archives hand their history on.
     long settledEpoch =
-        state.durability().isEmpty() && voters.stream().anyMatch(it -> it.report().hasDroppedSlots())
+        state.durability().isEmpty()
+                && voters.stream().anyMatch(it -> it.report().hasDroppedSlots())
             ? 0
             : ownMembers.getDelegateReport().details().settledEpoch();
     long minEpoch =

@@ -194,7 +194,8 @@ final class ViewPlanner {
     long delegateId = ownMembers.getDelegateId();
     Set<Long> syncedIds = archives.listMemberIds(ArchiveMember.State.SYNCED::equals);
     List<ObservedMember> voters =
-        state.membership().voters().stream().flatMap(it -> statuses.findFreshReport(it.id()).stream())
+        state.membership().voters().stream()
+            .flatMap(it -> statuses.findFreshReport(it.id()).stream())
             .toList();
     List<ObservedMember> leavers =
         voters.stream()
