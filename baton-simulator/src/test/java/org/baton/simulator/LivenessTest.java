@@ -37,7 +37,9 @@ final class LivenessTest {
         });
   }
 
-  /** TCP has backed off on the connections of one node, which miss each interval without a split. */
+  /**
+   * TCP has backed off on the connections of one node, which miss each interval without a split.
+   */
   @ParameterizedTest
   @ValueSource(ints = {2, 6})
   void flappingEvenSplitEvictsNobody(int splitCount) {
@@ -49,7 +51,9 @@ final class LivenessTest {
           List<SimulatedMember> side = cluster.listCoordinators().subList(0, 2);
           SimulatedMember late = Scripts.listOrdinary(cluster).getFirst();
           Duration period = Duration.ofMillis(1300);
-          side.forEach(it -> cluster.getFaults().breakLink(it, late, false, period.multipliedBy(splitCount)));
+          side.forEach(
+              it ->
+                  cluster.getFaults().breakLink(it, late, false, period.multipliedBy(splitCount)));
           for (int count = 0; count < splitCount; count++) {
             cluster.getFaults().partition(side, false, Duration.ofSeconds(1));
             cluster.runFor(period);

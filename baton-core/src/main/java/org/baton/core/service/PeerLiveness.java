@@ -44,9 +44,7 @@ public interface PeerLiveness {
   /** Returns how long {@code node} has been responsive without a break, or 0. */
   long getResponsiveNanos(Peer node);
 
-  /**
-   * Tells whether {@code node} is down, or has not answered a probe within the gap timeout.
-   */
+  /** Tells whether {@code node} is down, or has not answered a probe within the gap timeout. */
   boolean isOverdue(Peer node);
 
   /** Tells whether {@code node} has refused a connection, and has answered no later message. */

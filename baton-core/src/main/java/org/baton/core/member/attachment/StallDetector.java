@@ -45,7 +45,8 @@ public final class StallDetector {
 
   /** Tells whether the stall has outlasted the member's removal, and is unlikely to end. */
   public boolean isPermanent(long nowNanos) {
-    return isStalled() && nowNanos - suspectedDueNanos >= TimingConfig.DEFAULT.removalDeadlineNanos();
+    return isStalled()
+        && nowNanos - suspectedDueNanos >= TimingConfig.DEFAULT.removalDeadlineNanos();
   }
 
   /** Returns the result of the last {@link #poll}. */

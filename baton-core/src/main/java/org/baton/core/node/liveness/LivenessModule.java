@@ -293,7 +293,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
             majorityAgeNanos,
             getTiming().roundTripNanos(),
             members,
- table.hasJustResumed()));
+            table.hasJustResumed()));
   }
 
   private void countAnswers() {

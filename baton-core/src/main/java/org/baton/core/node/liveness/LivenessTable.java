@@ -97,7 +97,8 @@ final class LivenessTable {
   boolean isOverdue(Peer node) {
     PeerState state = getState(node);
     return state.isDown()
-        || state.getUnansweredNanos(runningClock.getAsLong()) > timing.getGapTimeoutNanos(getMinRoundTripNanos());
+        || state.getUnansweredNanos(runningClock.getAsLong())
+            > timing.getGapTimeoutNanos(getMinRoundTripNanos());
   }
 
   boolean hasMajorityWithout(Set<Long> excludedIds) {
@@ -109,10 +110,12 @@ final class LivenessTable {
   }
 
   private boolean isCutOff(PeerState state) {
-    return state.getUnansweredNanos(runningClock.getAsLong()) > timing.getGracePeriodNanos() + getMinRoundTripNanos();
+    return state.getUnansweredNanos(runningClock.getAsLong())
+        > timing.getGracePeriodNanos() + getMinRoundTripNanos();
   }
 
-  private boolean hasMajority(Predicate<PeerState> isCounted, Set<Long> excludedIds, long sinceNanos) {
+  private boolean hasMajority(
+      Predicate<PeerState> isCounted, Set<Long> excludedIds, long sinceNanos) {
     int reachedCount = 0;
     for (PeerState state : states.values()) {
       if (isCounted.test(state)) {
@@ -155,7 +158,8 @@ final class LivenessTable {
 
   /** This node answers its own probes at once. */
   void recordOwnAnswer(long probeNanos, List<RunningMember> runningMembers) {
-    own.recordAnswer(probeNanos, runningMembers, probeNanos, runningClock.getAsLong(), updatePauseEnd(), timing);
+    own.recordAnswer(
+        probeNanos, runningMembers, probeNanos, runningClock.getAsLong(), updatePauseEnd(), timing);
   }
 
   void recordDown(Peer node) {
@@ -176,7 +180,12 @@ final class LivenessTable {
         partitionEndNanos = nowNanos;
       }
       state.recordAnswer(
-          echoNanos, heartbeat.members(), nowNanos, runningClock.getAsLong(), updatePauseEnd(), timing);
+          echoNanos,
+          heartbeat.members(),
+          nowNanos,
+          runningClock.getAsLong(),
+          updatePauseEnd(),
+          timing);
       // The heartbeat was sent after echoNanos, however long it has waited in a socket since.
       if (heartbeat.majorityAgeNanos() < timing.getMajorityLeaseNanos()) {
         advanceMajority(echoNanos - Math.max(heartbeat.majorityAgeNanos(), 0));

@@ -1,11 +1,11 @@
 package org.baton.core.node.stream;
 
-import org.baton.core.memory.MemberSlot;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.baton.core.memory.MemberSlot;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Flow;
 import org.baton.core.service.Group;

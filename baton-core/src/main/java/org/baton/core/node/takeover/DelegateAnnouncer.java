@@ -1,6 +1,5 @@
 package org.baton.core.node.takeover;
 
-import org.baton.core.service.PeerLiveness;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -11,6 +10,7 @@ import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.service.NodeRequest;
+import org.baton.core.service.PeerLiveness;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
@@ -107,8 +107,7 @@ public final class DelegateAnnouncer implements ProtocolModule, Group.Events {
       searchTimer.schedule(STALL_TIMEOUT_NANOS);
       return;
     }
-    List<Peer> silentNodes =
-        sharedNodes.stream().filter(it -> !liveness.isResponsive(it)).toList();
+    List<Peer> silentNodes = sharedNodes.stream().filter(it -> !liveness.isResponsive(it)).toList();
     if (!silentNodes.isEmpty()) {
       Peer node = silentNodes.get(Math.floorMod(searchCount++, silentNodes.size()));
       network.announceTo(node, Integer.MAX_VALUE);

@@ -46,7 +46,8 @@ class LivenessTableTest {
 
   @ParameterizedTest
   @CsvSource({"10, 16", "15, 0"})
-  void silenceRestartsOnlyAfterAnOutageThatExceedsAPause(int outageRoundCount, int expectedIntervalCount) {
+  void silenceRestartsOnlyAfterAnOutageThatExceedsAPause(
+      int outageRoundCount, int expectedIntervalCount) {
     runProbeRounds(1, 4);
     runProbeRounds(6, 2);
     runProbeRounds(outageRoundCount, 0);
@@ -162,7 +163,8 @@ class LivenessTableTest {
             Optional.of(echoNanos),
             majorityAgeNanos,
             0,
-            List.of(new RunningMember(source.id(), 0)), followsPause));
+            List.of(new RunningMember(source.id(), 0)),
+            followsPause));
   }
 
   private long getSubjectSilenceNanos() {
