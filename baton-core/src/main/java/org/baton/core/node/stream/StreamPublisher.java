@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.baton.core.memory.MemberSlot;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Flow;
 import org.baton.core.service.Group;
@@ -76,6 +77,7 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
   public void publish(StreamRecord record) {
     if (record instanceof StreamRecord.Closed) {
       closingRecords.add(record);
+      log.getMemory().listMembers().forEach(MemberSlot::markRemoved);
     } else {
       records.add(record);
     }
