@@ -317,18 +317,11 @@ final class ArchiveRun {
    */
   private boolean isLosslessForceDue(SimulatedMember founder) {
     long lastIndex = founder.getStatus().archive().pendingRestart().orElseThrow().longestIndex();
-    Optional<ViewRecord> record = FaultyDirectory.findHighestRecord(cluster);
     List<Peer> soleVoters =
-        record
-            .filter(it -> it.findSingleHost().isPresent())
+        FaultyDirectory.findHighestRecord(cluster)
+            .map(ViewRecord::addWitness)
+            .filter(it -> it.needsForcedRestart() || it.findSingleHost().isPresent())
             .map(ViewRecord::listVoters)
-            .or(
-                () ->
-                    record
-                        .filter(
-                            it ->
-                                it.soleVoters().isUnsealed() || it.formerArchiveMembers().isEmpty())
-                        .map(FaultyDirectory::listSoleVoters))
             .orElse(List.of());
     return archive.memberCount() != 1
         && !soleVoters.isEmpty()
