@@ -8,9 +8,9 @@ import java.nio.file.Path;
 enum PlantedBug {
   MINORITY_DECIDES(
       "node/log/VoteTally",
-      "this.majority = votes.length / 2 + 1;",
+      "this.majority = Quorums.getMajoritySize(votes.length);",
       "this.majority = Math.max(votes.length / 2, 1);"),
-  MINORITY_ELECTS("node/log/PromiseTally", "2 * (promisedWeight +", "2 * (promisedWeight + 1 +"),
+  MINORITY_ELECTS("node/log/PromiseTally", "promisedWeight + roster", "promisedWeight + 1 + roster"),
   VOTE_AFTER_PROMISE("node/log/Election", "state.promise(prepare.round());", ""),
   VOTE_WITHOUT_BLOCKS("node/log/Replica", "held = log.getHeld();", "held = log.getLast();"),
   RECOVERY_IGNORES_HIGHEST_LOG(

@@ -1,5 +1,6 @@
 package org.baton.core.member.restart;
 
+import org.baton.core.state.Quorums;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -67,7 +68,7 @@ record Tally(List<Peer> intact, List<Peer> faulty, List<Peer> silent) {
   }
 
   private int getMajority() {
-    return (intact.size() + faulty.size() + silent.size()) / 2 + 1;
+    return Quorums.getMajoritySize(intact.size() + faulty.size() + silent.size());
   }
 
   private static List<Peer> listLargestHost(List<Peer> members) {

@@ -1,5 +1,6 @@
 package org.baton.core.node.durability;
 
+import org.baton.core.state.Quorums;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -177,8 +178,8 @@ final class SyncReports {
     // Either of two archives has every durable slot, but delivery waits for a view that replaces
     // the stopped one. That needs disks which may have failed unnoticed since the last view, so a
     // majority must remain without the stopped member and one more.
-    int requiredOfTwo = 2 * (voterCount - 2) > voterCount ? 1 : 2;
-    int requiredCount = members.size() == 2 ? requiredOfTwo : members.size() / 2 + 1;
+    int requiredOfTwo = Quorums.isMajority(voterCount - 2, voterCount) ? 1 : 2;
+    int requiredCount = members.size() == 2 ? requiredOfTwo : Quorums.getMajoritySize(members.size());
     return members.stream()
         .map(
             member -> {

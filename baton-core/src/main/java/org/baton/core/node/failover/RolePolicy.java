@@ -1,5 +1,6 @@
 package org.baton.core.node.failover;
 
+import org.baton.core.state.Quorums;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -133,7 +134,7 @@ final class RolePolicy {
     int voterCount = roster.getVoters().size();
     boolean isUrgent =
         roster.getCoordinators().size() < Math.min(Membership.COORDINATOR_COUNT, voterCount)
-            || 2 * demotedCount > voterCount;
+            || Quorums.isMajority(demotedCount, voterCount);
     TimingConfig timing = liveness.getTiming();
     return isUrgent ? timing.getStallTimeoutNanos() : timing.getProbationNanos();
   }

@@ -1,5 +1,6 @@
 package org.baton.core.node.liveness;
 
+import org.baton.core.state.Quorums;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -244,8 +245,8 @@ final class LivenessTable {
   }
 
   private boolean isMajority(int voterCount, Set<Long> excludedIds) {
-    return 2L * voterCount
-        > voterIds.size() - excludedIds.stream().filter(voterIds::contains).count();
+    long excludedCount = excludedIds.stream().filter(voterIds::contains).count();
+    return Quorums.isMajority(voterCount, voterIds.size() - (int) excludedCount);
   }
 
   private int countVoters(PeerState state, Set<Long> excludedIds, long sinceNanos) {

@@ -1,5 +1,6 @@
 package org.baton.core.node.log;
 
+import org.baton.core.state.Quorums;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +23,7 @@ final class PromiseTally {
   /** Counts the candidate too, which promises last. */
   boolean hasMajority(Roster roster) {
     int promisedWeight = promises.keySet().stream().mapToInt(roster::getWeight).sum();
-    return 2 * (promisedWeight + roster.getWeight(roster.getSelf())) > roster.getTotalWeight();
+    return Quorums.isMajority(promisedWeight + roster.getWeight(roster.getSelf()), roster.getTotalWeight());
   }
 
   /** Prefers the candidate among equals, which is the last entry. */
@@ -41,7 +42,7 @@ final class PromiseTally {
     for (Map.Entry<Peer, Position> promise :
         promises.entrySet().stream().sorted(Map.Entry.comparingByValue(POSITION_ORDER)).toList()) {
       weight -= roster.getWeight(promise.getKey());
-      if (2 * weight <= roster.getTotalWeight()) {
+      if (!Quorums.isMajority(weight, roster.getTotalWeight())) {
         return promise.getValue().equals(promises.get(roster.getSelf()))
             ? Map.entry(roster.getSelf(), promise.getValue())
             : promise;

@@ -1,5 +1,6 @@
 package org.baton.core.node.log;
 
+import org.baton.core.state.Quorums;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -50,7 +51,7 @@ public final class VoteTally {
       offsets[rank + 1] = offsets[rank] + weights.applyAsInt(nodes.get(rank));
     }
     this.votes = new long[offsets[nodes.size()]];
-    this.majority = votes.length / 2 + 1;
+    this.majority = Quorums.getMajoritySize(votes.length);
   }
 
   /** Creates a tally in which each voting node has one vote. */

@@ -1,5 +1,6 @@
 package org.baton.core.node.response;
 
+import org.baton.core.state.Quorums;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -53,7 +54,7 @@ final class ResponseTable {
             .filter(nanos -> nanos > 0)
             .sorted()
             .toArray();
-    if (2 * peerNanos.length > responses.size()) {
+    if (Quorums.isMajority(peerNanos.length, responses.size())) {
       medianNanos = peerNanos[(peerNanos.length - 1) / 2];
       long limitNanos = MEDIAN_FACTOR * medianNanos + TOLERANCE_NANOS;
       responses.forEach(

@@ -1,5 +1,6 @@
 package org.baton.core.node.stream;
 
+import org.baton.core.state.Quorums;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -58,7 +59,7 @@ final class AcknowledgementCounter {
     votingFollowers = followers;
     delegateVoteCount = isDelegateVoter ? 1 : 0;
     int voterCount = followers.size() + delegateVoteCount;
-    batchCount = Math.min(voterCount - voterCount / 4, membership.voters().size() / 2 + 1);
+    batchCount = Math.min(voterCount - voterCount / 4, Quorums.getMajoritySize(membership.voters().size()));
   }
 
   void addRequest(Position slot) {

@@ -1,5 +1,6 @@
 package org.baton.core.node.swap;
 
+import org.baton.core.state.Quorums;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.nio.ByteBuffer;
@@ -79,7 +80,7 @@ interface TrialDriver extends ProtocolModule {
           senderIds.add(block.getSenderId(runIndex));
         }
       }
-      return 2 * senderIds.size() > roster.getCoordinators().size();
+      return Quorums.isMajority(senderIds.size(), roster.getCoordinators().size());
     }
 
     private void sendProbe() {

@@ -1,5 +1,6 @@
 package org.baton.core.node.view;
 
+import org.baton.core.state.Quorums;
 import static org.baton.core.state.DurableView.hasMajority;
 
 import java.util.ArrayList;
@@ -149,7 +150,7 @@ final class ArchivePolicy {
   boolean hasSnapshotMajority(List<Long> nomineeIds) {
     Set<Long> completeIds = archives.listMemberIds(State.SYNCED::equals);
 
-    return 2 * nomineeIds.stream().filter(completeIds::contains).count() > nomineeIds.size();
+    return Quorums.isMajority(nomineeIds.stream().filter(completeIds::contains).count(), nomineeIds.size());
   }
 
   /** Tells whether too few archive members sync, apart from those with {@code evictedIds}. */

@@ -1,5 +1,6 @@
 package org.baton.core.node.view;
 
+import org.baton.core.state.Quorums;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -79,7 +80,7 @@ final class DiskQuorums {
 
   /** Tells whether the group cannot continue without a disk that a joiner may bring. */
   boolean lacksDisks(List<Long> nomineeIds, Durability durability, Membership membership) {
-    return 2 * listWorkingIds(nomineeIds, membership).size() <= nomineeIds.size()
+    return !Quorums.isMajority(listWorkingIds(nomineeIds, membership).size(), nomineeIds.size())
         || (durability.prepared() && lacksRecordingDisks(durability, membership));
   }
 
@@ -94,12 +95,12 @@ final class DiskQuorums {
       Durability durability,
       Membership membership) {
     Set<Long> ids = new LinkedHashSet<>(listWorkingIds(nomineeIds, membership));
-    if (2 * ids.size() > nomineeIds.size()) {
+    if (Quorums.isMajority(ids.size(), nomineeIds.size())) {
       return nomineeIds;
     }
     int size =
         Math.max(nomineeIds.size(), Math.min(MIN_TOLERANT_SIZE, durability.getArchiveSize(1)));
-    int majority = size / 2 + 1;
+    int majority = Quorums.getMajoritySize(size);
     ids.addAll(
         listWorkingIds(DurableView.listIds(membership.learners()), membership).stream()
             .filter(id -> !ids.contains(id) && !change.listRemovedIds().contains(id))
