@@ -77,3 +77,19 @@ These are read from traces and the code. None was confirmed by removing it.
 4. **Demotion and eviction are too slow to help.** The first demotion came after 9 s, then one a second. The budget evicts 3 of the 10.
 5. **In overload the log waits for the longest queue.** In seed 4, slots fall from 900 to about 10 a second behind 40 MB at one member,
    and there is about one repair for each block written.
+
+## Memory and starvation
+
+The costs above showed no collapse beside a starved host. `StarvedHostRun` adds these, per byte of a compressed block, which stands for 3.9 bytes in a node's log:
+
+| Cost | Value | Source |
+| --- | --- | --- |
+| Writing to the node's memory | 4.5 ns | 1.2 ms per reused MiB on real processes |
+| Allocating it | 13 ns | 3.6 ms per fresh MiB |
+| A collection, which pauses the process | 20 ms of CPU time | Pauses of 100 to 340 ms at 12%. Its interval of 256 MiB is a guess |
+
+The node thread now also wakes only while its host runs. Nine hosts at 400,000 messages/s, with one at 12%, then fell to 195,000/s and evicted that host, as ten real
+hosts had. That run took two minutes, so the test has six hosts, a quarter of the rate and four times the costs per byte.
+
+A simulated turn is still one event: it commits at its start, and only its frames leave later. So a collection cannot depose a delegate before its commit,
+and the stall detector never fires. The other overload runs do not have these costs.
