@@ -200,6 +200,11 @@ final class StackDriver implements Network.Receiver {
 
   private void updateDetails() {
     boolean leaving = leaveRequested && sendQueue.isFullyAccepted();
+    // After a shutdown no member serves the history.
+    boolean isDrained =
+        lifecycle.isShuttingDown()
+            && sendQueue.isFullyAccepted()
+            && !deliveryQueue.getBacklog().hasGap();
     if (leaving && !consumer.hasEntered()) {
       // A joiner has nothing to hand over until it is admitted.
       lifecycle.depart(new Termination(Termination.Cause.LEFT, "it left"));
@@ -211,7 +216,8 @@ final class StackDriver implements Network.Receiver {
             modules.archive().getDiskStatus(),
             modules.preparer().getPreparation().map(modules.archive()::restrictPreparation),
             modules.removal().getSettledEpoch(),
-            modules.removal().getEntrySlot());
+            modules.removal().getEntryEpoch(),
+            isDrained);
     if (!latest.equals(details)) {
       details = latest;
       modules.node().submit(new NodeRequest.ReportChanged());

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.baton.api.Member;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
@@ -15,6 +16,7 @@ import org.baton.simulator.cluster.DirectoryFaults;
 import org.baton.simulator.cluster.FaultInjector;
 import org.baton.simulator.cluster.PersistentFaultCheck;
 import org.baton.simulator.cluster.ProgressCheck;
+import org.baton.simulator.cluster.ShutdownCheck;
 import org.baton.simulator.cluster.SimulatedApplication;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
@@ -80,6 +82,27 @@ final class ArchiveRun {
       poller.stop();
       runAbandonedHistory();
     }
+    if (random.nextBoolean(0.3)) {
+      runGroupShutdown();
+    }
+  }
+
+  /** Shuts the group down under load, in half of the runs with a crash of any other member. */
+  private void runGroupShutdown() {
+    cluster.runFor(REPAIR_TIME);
+    cluster.getWorkload().start(settings.workload());
+    cluster.runFor(Duration.ofNanos(random.nextNanos(10, 1000)));
+    List<SimulatedMember> members =
+        random.sample(cluster.listRunning(), cluster.listRunning().size());
+    CompletableFuture<Long> result = members.getFirst().shutDownGroup();
+    if (members.size() > 2 && archive.memberCount() != 1 && random.nextBoolean(0.5)) {
+      cluster.runFor(Duration.ofNanos(random.nextNanos(0, 200)));
+      faults.crash(members.getLast(), random.nextBoolean(0.5));
+      members = members.subList(0, members.size() - 1);
+    }
+    ShutdownCheck.awaitEnd(cluster, result, members);
+    cluster.getWorkload().stop();
+    demandRecovery();
   }
 
   /** Lets the members leave one by one under load, and damages the directory of the last one. */

@@ -13,6 +13,7 @@ import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.PersistentFaultCheck;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.platform.NetworkConditions;
+import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.Trace;
 import org.baton.simulator.platform.World;
 import org.baton.spi.ModuleFactory;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The run that a seed stands for. */
 public final class RandomRun {
+  /** Odd seeds have one of these tails, so that a pause or a lost block makes a node skip ahead. */
+  private static final List<Long> SMALL_TAIL_BYTES = List.of(0L, 0L, 64L << 10, 1L << 20);
+
   private RandomRun() {}
 
   /**
@@ -38,6 +42,11 @@ public final class RandomRun {
     return new Simulation(seed, settings.cluster(), traceOutput)
         .run(
             cluster -> {
+              if (seed % 2 != 0) {
+                cluster
+                    .getWorld()
+                    .setMaxRepairTailBytes(new SeededRandom(seed).choose(SMALL_TAIL_BYTES));
+              }
               AnswerPoller poller = new AnswerPoller(cluster);
               poller.start();
               Runnable schedule =

@@ -2,7 +2,6 @@ package org.baton.simulator.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -27,9 +26,6 @@ final class StarvedHostTest {
 
   /** The starved host's senders offer 11% of the load. */
   @Test
-  @KnownIssue(
-      value = "H79: the starved host slows the others",
-      failure = "\\[rates\\] Expecting all elements of: .*")
   void healthyMembersKeepTheirRate() {
     assertThat(run.starvedRates())
         .as("rates")

@@ -34,6 +34,7 @@ import org.baton.core.stack.ModuleBindings;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.PendingSwap;
+import org.baton.core.state.ShutdownPhase;
 import org.baton.core.state.SwapHistory;
 import org.baton.core.storage.record.LogEntry;
 import org.baton.core.system.LocalMember;
@@ -102,9 +103,14 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
     if (deployment != null) {
       recordSwaps(deployment, state.deployment());
     }
-    refusalCause = state.isProvisional() ? Stall.Cause.FIRST_VIEW : Stall.Cause.SECOND_COPY;
+    boolean isShuttingDown = state.shutdown() != ShutdownPhase.NONE;
+    if (isShuttingDown) {
+      refusalCause = Stall.Cause.SHUTDOWN;
+    } else {
+      refusalCause = state.isProvisional() ? Stall.Cause.FIRST_VIEW : Stall.Cause.SECOND_COPY;
+    }
     refusingSinceNanos =
-        state.awaitsVoters()
+        state.awaitsVoters() || isShuttingDown
             ? OptionalLong.of(refusingSinceNanos.orElse(clock.getNanos()))
             : OptionalLong.empty();
     roster = newRoster;

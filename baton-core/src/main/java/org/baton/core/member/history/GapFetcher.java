@@ -122,6 +122,7 @@ final class GapFetcher {
           if (entries.isEmpty()) {
             fetchFromSources(gap);
           } else {
+            reader.discardBatches();
             addBatch(gap, entries);
           }
         });

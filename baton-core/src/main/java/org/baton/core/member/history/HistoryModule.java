@@ -1,6 +1,7 @@
 package org.baton.core.member.history;
 
 import java.io.DataOutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves this member's part of the history, and fetches what its application or archive lacks. */
 public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   /** Each upload is one connection, which competes with the live ones for the source's link. */
-  private static final int MAX_UPLOAD_COUNT = 2;
+  private static final int MAX_UPLOAD_COUNT = 3;
 
   /** The most of its own memory that a member takes for the slots that wait for its application. */
   private static final long MAX_BACKLOG_BYTES = 256 << 20;
@@ -39,16 +40,19 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final CatchUpPort backlog;
   private final MemoryHistory memoryHistory;
   private final FileTransfer<HistoryRequest> transfer;
-  private final HistoryClient catchUpClient;
+
   private final HistoryClient backfillClient;
   private final HistoryClient proxyClient;
-  private final HistoryClient upstreamClient;
+
   private final EntryWorker worker;
+  private final Clock clock;
+  private final List<HistoryReader> readers = new ArrayList<>();
   private final GapFetcher fetcher;
 
   private final Optional<DiskParts> diskParts;
   private List<Peer> sources = List.of();
   private @Nullable Roster roster;
+  private long delegateId;
   private @Nullable NodeCache nodeCache;
 
   public HistoryModule(
@@ -62,7 +66,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     this.local = local;
     this.backlog = backlog;
     this.memoryHistory = memoryHistory;
-    Clock clock = context.require(Clock.SERVICE);
+    clock = context.require(Clock.SERVICE);
     node = context.require(OwnNode.SERVICE);
     transfer =
         new FileTransfer<>(
@@ -72,14 +76,18 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             HistoryRequest.class,
             MAX_UPLOAD_COUNT,
             this::prepareExport);
-    catchUpClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
+
     backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
     proxyClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
-    upstreamClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
+
     worker = new EntryWorker(local.platform(), protocolExecutor);
-    var proxy =
-        new HistoryProxy(
-            context, new HistoryReader(local, upstreamClient, worker), worker, this::getNodeCache);
+    var budget = new ExportBudget(context, local.platform(), protocolExecutor);
+    transfer.setExportExecutors(
+        request ->
+            request instanceof HistoryRequest.Entries
+                ? budget
+                : local.platform().getBackgroundExecutor());
+    var proxy = new HistoryProxy(context, createReader(), worker, this::getNodeCache);
     transfer.setProxy(
         request ->
             request instanceof HistoryRequest.ProxiedEntries range && roster != null
@@ -90,7 +98,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             context,
             local,
             backlog,
-            new HistoryReader(local, catchUpClient, worker),
+            createReader(),
             worker,
             proxyClient,
             this::findProxy,
@@ -99,6 +107,17 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     backlog.limitMemory(
         this::getMaxBacklogBytes, () -> protocolExecutor.execute(fetcher::fetchNextBatch));
     context.subscribe(OwnNode.SERVICE, this);
+  }
+
+  /**
+   * Returns a reader that follows the group's archives or keepers, until this member terminates.
+   */
+  public HistoryReader createReader() {
+    var reader =
+        new HistoryReader(local, new HistoryClient(clock, transfer, Priority.FOREGROUND), worker);
+    reader.setSources(sources);
+    readers.add(reader);
+    return reader;
   }
 
   private DiskParts createDiskParts(
@@ -116,6 +135,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   /** Frees the history in memory, and the spooled files. Called when the member terminates. */
   public void close() {
     worker.close();
+    readers.forEach(HistoryReader::discardBatches);
     transfer.close();
     memoryHistory.close();
   }
@@ -123,12 +143,12 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   @Override
   public void onState(GroupState state, Roster newRoster) {
     roster = newRoster;
+    delegateId = state.membership().findNodeOf(local.self().id()).orElseThrow().delegate().id();
     proxyClient.removeSources(it -> newRoster.findMember(it.id()) == null);
     List<Peer> latest = HistorySources.listSources(state, newRoster, sources);
     if (!latest.equals(sources)) {
       sources = latest;
-      catchUpClient.setSources(sources);
-      upstreamClient.setSources(sources);
+      readers.forEach(it -> it.setSources(sources));
       backfillClient.setSources(sources.stream().filter(it -> !it.equals(local.self())).toList());
     }
     Durability durability = state.durability().orElse(null);
@@ -165,13 +185,18 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             it -> it.member().equals(local.self()) && it.state() == ArchiveMember.State.SYNCED);
   }
 
-  /** The last of a node's laggards fetches for all. The first is more often its delegate. */
+  /**
+   * One of a node's laggards fetches for all. It is not the delegate, whose turns the others wait
+   * for.
+   */
   private Optional<GapFetcher.Proxy> findProxy() {
     List<Long> laggardIds = node.getStatus().laggardIds();
-    return roster == null || laggardIds.size() < 2
-        ? Optional.empty()
-        : Optional.ofNullable(roster.findMember(laggardIds.getLast()))
-            .map(member -> new GapFetcher.Proxy(member, getNodeCache()));
+    if (roster == null || laggardIds.size() < 2) {
+      return Optional.empty();
+    }
+    long proxyId = laggardIds.get(laggardIds.getFirst() == delegateId ? 1 : 0);
+    return Optional.ofNullable(roster.findMember(proxyId))
+        .map(member -> new GapFetcher.Proxy(member, getNodeCache()));
   }
 
   private NodeCache getNodeCache() {
