@@ -10,6 +10,7 @@ import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -22,6 +23,28 @@ class LogOverrunTest {
 
   private static final int LOG_BYTES = 2 << 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  @ParameterizedTest(name = "member {0}, {1} archives")
+  @CsvSource({"3, 0", "0, 0", "9, 3", "0, 3", "3, 7"})
+  void pausedMemberIsOverrunAndDelaysNobody(int memberIndex, int archiveCount) {
+    assertPasses(
+        archiveCount,
+        cluster -> {
+          cluster.forbidEvictions();
+          SimulatedMember paused = cluster.getMembers().get(memberIndex);
+          var observer = cluster.getMembers().get(1).getApplication();
+
+          cluster.getFaults().pause(paused, Duration.ofSeconds(1));
+
+          for (int interval = 0; interval < 5; interval++) {
+            long index = observer.getLastIndex();
+            cluster.runFor(Duration.ofMillis(250));
+            assertThat(observer.getLastIndex()).isGreaterThan(index + 50);
+          }
+          awaitCatchUp(cluster, paused);
+          assertThat(cluster.sumCounter("node_memory_shortages")).isZero();
+        });
+  }
 
   /** The successor's own member is the only one that asks for a position in the stream. */
   @ParameterizedTest(name = "{0} archives")

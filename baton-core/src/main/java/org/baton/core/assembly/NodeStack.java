@@ -132,7 +132,7 @@ public final class NodeStack {
               var durability = new DurabilityModule(context);
               context.subscribe(Group.SERVICE, new UndurableLimit(context));
               var modules = new ReplicatedModules(store, replicatedLog, delivery, durability);
-              return new SkipModule(context, local, modules, log.getMemory().getLogCapacityBytes());
+              return new SkipModule(context, local, modules, log::getUsableBytes);
             });
     stack.install(
         FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));

@@ -12,6 +12,7 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.PersistentFaultCheck;
 import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.Trace;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class RandomRun {
   /** Odd seeds have one of these tails, so that a pause or a lost block makes a node skip ahead. */
   private static final List<Long> SMALL_TAIL_BYTES = List.of(0L, 0L, 64L << 10, 1L << 20);
+
+  private static final int MIN_LOG_BYTES = 256 << 10;
 
   private RandomRun() {}
 
@@ -41,6 +44,10 @@ public final class RandomRun {
       long seed, RunSettings settings, @Nullable Consumer<String> traceOutput) {
     return new Simulation(seed, settings.cluster(), traceOutput)
         .run(
+            cluster -> {
+              drawLogSizes(cluster.getWorld(), seed, settings.workload());
+              cluster.startInitialMembers();
+            },
             cluster -> {
               if (seed % 2 != 0) {
                 cluster
@@ -86,6 +93,18 @@ public final class RandomRun {
             .getFirst()
             .swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module), jar)));
     runSchedule(cluster, settings, swaps);
+  }
+
+  /**
+   * In a third of the seeds, logs are so small that they wrap around, overrun members and hold up
+   * the senders. Like a real one, each takes many of the largest blocks.
+   */
+  private static void drawLogSizes(World world, long seed, Workload.Settings workload) {
+    var random = new SeededRandom(Long.reverse(seed));
+    if (workload.largeRate() == 0 && random.nextBoolean(0.4)) {
+      double minBytes = MIN_LOG_BYTES + Math.min(128.0 * workload.maxPayloadBytes(), 8 << 20);
+      world.setLogBytes(() -> (long) random.nextLogUniform(minBytes, 2 * minBytes));
+    }
   }
 
   private static void runSchedule(Cluster cluster, RunSettings settings, SwapSchedule swaps) {

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.node.block.RepairTail;
@@ -53,7 +54,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   private final NodeMembers members;
   private final ReplicatedModules modules;
   private final SnapshotTransfer transfer;
-  private final long maxUnstableBytes;
+  private final LongSupplier logBytes;
   private final Counters.Counter skipCount;
 
   /** Oldest first. The first one is offered to other nodes, and the others will replace it. */
@@ -67,7 +68,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
    * The slots after the offered snapshot take at most a quarter of {@code logBytes}, once durable.
    */
   public SkipModule(
-      ModuleContext context, LocalMember local, ReplicatedModules modules, long logBytes) {
+      ModuleContext context, LocalMember local, ReplicatedModules modules, LongSupplier logBytes) {
     this.self = local.self();
     this.delegate = local.member();
     this.clock = context.require(Clock.SERVICE);
@@ -76,8 +77,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     this.members = context.require(NodeMembers.SERVICE);
     this.modules = modules;
     this.transfer = new SnapshotTransfer(context, modules.store().getTail(), new OwnSnapshot());
-    this.maxUnstableBytes =
-        logBytes == 0 ? MAX_UNSTABLE_BYTES : Math.min(logBytes / 4, MAX_UNSTABLE_BYTES);
+    this.logBytes = logBytes;
     this.skipCount = local.counters().register("node_skips");
     context.subscribe(Group.SERVICE, this);
     context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
@@ -146,7 +146,11 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   private boolean isReleasable(long slotIndex) {
     return slotIndex <= modules.log().getStableSlot()
         || (slotIndex <= modules.durability().getDurablePoint().position().slotIndex()
-            && countBytesAfter(getStableSnapshot()) > maxUnstableBytes);
+            && countBytesAfter(getStableSnapshot()) > getMaxUnstableBytes());
+  }
+
+  private long getMaxUnstableBytes() {
+    return Math.min(logBytes.getAsLong() / 4, MAX_UNSTABLE_BYTES);
   }
 
   private long countBytesAfter(NodeSnapshot snapshot) {
@@ -176,7 +180,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     return modules.delivery().getExecutedSlot() > snapshots.getLast().getSlotIndex()
         && (clock.getNanos() - snapshotNanos >= SNAPSHOT_INTERVAL_NANOS
             || countBytesAfter(snapshots.getLast())
-                > maxUnstableBytes / SNAPSHOTS_PER_UNSTABLE_LIMIT);
+                > getMaxUnstableBytes() / SNAPSHOTS_PER_UNSTABLE_LIMIT);
   }
 
   /**

@@ -99,6 +99,11 @@ public final class NodeLog implements BlockLog {
     return getFirstPosition(blockPositions);
   }
 
+  /** Returns {@link LogSpace#usableBytes}, or Long.MAX_VALUE until a second member has attached. */
+  public long getUsableBytes() {
+    return space.totalBytes() == 0 ? Long.MAX_VALUE : space.usableBytes();
+  }
+
   /** Publishes the records of a turn. Returns false if another member has taken over. */
   public boolean commit() {
     if (!writer.commit()) {
@@ -273,9 +278,7 @@ public final class NodeLog implements BlockLog {
 
   /** Returns Long.MAX_VALUE if the node has no log. */
   long getMaxUndurableBytes() {
-    return memory.getLogCapacityBytes() == 0
-        ? Long.MAX_VALUE
-        : measureSpace().getMaxUndurableBytes();
+    return measureSpace().totalBytes() == 0 ? Long.MAX_VALUE : space.getMaxUndurableBytes();
   }
 
   void wakeMembersAfterCommit(List<MemberSlot> members) {

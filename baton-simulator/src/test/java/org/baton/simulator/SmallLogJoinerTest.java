@@ -11,30 +11,26 @@ import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /**
- * The second of three hosts receives no blocks. The third host's node retains them for it, and
- * unloads some when its directory fills. Then the first host crashes.
+ * The second of three hosts receives no blocks, of which the third host's log can hold only a part.
+ * Then the first host crashes.
  */
-class UnloadedBlocksJoinerTest {
+class SmallLogJoinerTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   @Test
-  void laggingNodeCatchesUpFromASuccessorThatJoinedBeforeTheUnloading() {
+  void laggingNodeCatchesUpFromASuccessorThatJoinedBeforeItsLogWrapped() {
     assertLaggingNodeCatchesUp(false);
   }
 
   @Test
-  @KnownIssue(
-      value = "H41: a member that joins a full node has no copies of the blocks unloaded before",
-      failure = "timeout of .* for: catch-up of the lagging node")
-  void laggingNodeCatchesUpFromASuccessorThatJoinedAfterTheUnloading() {
+  void laggingNodeCatchesUpFromASuccessorThatJoinedAfterItsLogWrapped() {
     assertLaggingNodeCatchesUp(true);
   }
 
-  private static void assertLaggingNodeCatchesUp(boolean joinsAfterUnloading) {
+  private static void assertLaggingNodeCatchesUp(boolean joinsLate) {
     SharedMemoryScripts.assertPasses(
         1,
         ClusterSettings.of(9).withHostCount(3),
@@ -44,6 +40,7 @@ class UnloadedBlocksJoinerTest {
           List<SimulatedMember> holders = listMembers(cluster, 2, 5);
           var network = cluster.getWorld().getNetwork();
           cluster.getFaults().crash(cluster.getMembers().get(8), false);
+          SharedMemoryScripts.shrinkLogs(cluster, 1);
           cluster.runFor(Duration.ofMillis(1060));
           network.setConditions(FAST_NETWORK);
 
@@ -55,23 +52,11 @@ class UnloadedBlocksJoinerTest {
                       ? Scripts.dropFrame(it)
                       : it);
           sendLargeMessages(cluster, victims, 11);
-          if (!joinsAfterUnloading) {
+          if (!joinsLate) {
             restartJoiner(cluster);
           }
-          long nodeId = holders.getFirst().getSelf().id();
-          cluster
-              .getWorld()
-              .findNode(nodeId)
-              .orElseThrow()
-              .setLogCapacityBytes(SharedMemoryScripts.SMALL_LOG_BYTES);
-          for (int index = 0; index < 4; index++) {
-            victims.forEach(it -> it.send(new byte[Member.MAX_MESSAGE_BYTES]));
-          }
-          requireCondition(
-              cluster,
-              "a follower has copied unloaded blocks",
-              () -> holders.getLast().getProcess().getRetainedBytes() > 0);
-          if (joinsAfterUnloading) {
+          sendLargeMessages(cluster, victims, 4);
+          if (joinsLate) {
             restartJoiner(cluster);
           }
 
