@@ -39,7 +39,7 @@ class LogOverrunTest {
           for (int interval = 0; interval < 5; interval++) {
             long index = observer.getLastIndex();
             cluster.runFor(Duration.ofMillis(250));
-            assertThat(observer.getLastIndex()).isGreaterThan(index + 50);
+            assertThat(observer.getLastIndex()).isGreaterThan(index + 120);
           }
           awaitCatchUp(cluster, paused);
           assertThat(cluster.sumCounter("node_memory_shortages")).isZero();
@@ -131,7 +131,7 @@ class LogOverrunTest {
   private static void awaitCatchUp(Cluster cluster, SimulatedMember member) {
     long index = cluster.getMembers().get(1).getApplication().getLastIndex();
     Scripts.awaitCondition(cluster, () -> member.getApplication().getLastIndex() > index, TIMEOUT);
-    assertThat(cluster.sumCounter("history_messages_fetched")).isPositive();
+    assertThat(cluster.sumCounter("stream_gaps")).isPositive();
   }
 
   private static void assertPasses(int archiveCount, Consumer<Cluster> script) {

@@ -1,5 +1,6 @@
 package org.baton.simulator.schedule;
 
+import org.baton.core.block.SealedRun;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -102,7 +103,12 @@ public final class RandomRun {
   private static void drawLogSizes(World world, long seed, Workload.Settings workload) {
     var random = new SeededRandom(Long.reverse(seed));
     if (workload.largeRate() == 0 && random.nextBoolean(0.4)) {
-      double minBytes = MIN_LOG_BYTES + Math.min(128.0 * workload.maxPayloadBytes(), 8 << 20);
+      // A stall of seconds can fill a block, which has two runs at most.
+      double stalledBytes =
+          2 * workload.burstsPerSecond() * workload.maxBurstLength() * workload.maxPayloadBytes();
+      double blockBytes =
+          Math.min(stalledBytes, 2.0 * (SealedRun.MAX_BYTES + workload.maxPayloadBytes()));
+      double minBytes = MIN_LOG_BYTES + 12 * blockBytes;
       world.setLogBytes(() -> (long) random.nextLogUniform(minBytes, 2 * minBytes));
     }
   }
