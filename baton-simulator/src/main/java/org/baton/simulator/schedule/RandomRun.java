@@ -1,6 +1,5 @@
 package org.baton.simulator.schedule;
 
-import org.baton.core.block.SealedRun;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -8,6 +7,7 @@ import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
+import org.baton.core.block.SealedRun;
 import org.baton.simulator.cluster.AnswerPoller;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.Outcome;
@@ -105,11 +105,11 @@ public final class RandomRun {
     if (workload.largeRate() == 0 && random.nextBoolean(0.4)) {
       // A stall of seconds can fill a block, which has two runs at most.
       double stalledBytes =
-          2 * workload.burstsPerSecond() * workload.maxBurstLength() * workload.maxPayloadBytes();
+          workload.burstsPerSecond() * workload.maxBurstLength() * workload.maxPayloadBytes();
       double blockBytes =
           Math.min(stalledBytes, 2.0 * (SealedRun.MAX_BYTES + workload.maxPayloadBytes()));
-      double minBytes = MIN_LOG_BYTES + 12 * blockBytes;
-      world.setLogBytes(() -> (long) random.nextLogUniform(minBytes, 2 * minBytes));
+      double minBytes = MIN_LOG_BYTES + 6 * blockBytes;
+      world.setLogBytes(() -> (long) random.nextLogUniform(minBytes, 1.5 * minBytes));
     }
   }
 
