@@ -45,8 +45,8 @@ hung applications and crashed hosts as holders, on random hosts with full direct
 **Cost.** A holder that fills one host's memory now stops the whole group until its eviction, also if that host is a minority. Before, that host's healthy
 members fell behind or were evicted. Slots and statuses have new fields, and the format of the shared memory is 4.
 
-## The pause until the eviction (open, as H4)
+## The pause until the eviction (H4)
 
-`pausedFollowerOfAFullMinorityNodeDelaysNoOtherHost` shows that cost, and is marked as expected to fail. We tried the third rejected option: the leader ignores a full node at once if the others are a majority.
+`pausedFollowerOfAFullMinorityNodeDelaysNoOtherHost` shows that cost, and was marked as expected to fail. We tried the third rejected option: the leader ignores a full node at once if the others are a majority.
 That test then passed, but `groupEvictsThePausedFollowerOfAFullNodeAfterAnotherHostCrashes` stalled until its timeout of 15 s. The full node cannot hold the decided slots while its follower has not read the log,
-and the follower's eviction needs that node's vote. Truncating beyond the follower would bring back [L10](L10-paused-voter.md). So the pause stays.
+and the follower's eviction needs that node's vote. Truncating beyond the follower would bring back [L10](L10-paused-voter.md). So the pause stayed, until [the log could overrun a member](../../decisions/fixed-log.md) without ending it.

@@ -96,3 +96,8 @@ epoch does. That depends on the log alone, and the senders' timeouts repeat them
 
 **Cost.** A block is decompressed when its slot arrives and no longer before, which adds that time to the vote. This was not measured. A successor pulls the unordered
 blocks of other nodes again.
+
+## The end of these rules
+
+[A log of a fixed size](../../decisions/fixed-log.md) cannot lose its space, and holds every block after the node's stable snapshot. The unloading and the members' copies are gone, so a successor that joined late lacks nothing.
+`UnloadedBlocksJoinerTest` is now `SmallLogJoinerTest`, and passes in both cases.
