@@ -9,6 +9,7 @@ import org.baton.api.Member;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
 import org.baton.checker.Invariant;
+import org.baton.core.state.ViewRecord;
 import org.baton.simulator.cluster.AnswerPoller;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -306,13 +307,24 @@ final class ArchiveRun {
     }
   }
 
-  /** Tells whether a view of one was not sealed, and the directories have all of its messages. */
+  /**
+   * Tells whether a view was on one host or an unsealed one of one member, and the directories have
+   * all of its messages.
+   */
   private boolean isLosslessForceDue(SimulatedMember founder) {
     long lastIndex = founder.getStatus().archive().pendingRestart().orElseThrow().longestIndex();
+    Optional<ViewRecord> record = FaultyDirectory.findHighestRecord(cluster);
     List<Peer> soleVoters =
-        FaultyDirectory.findHighestRecord(cluster)
-            .filter(it -> it.soleVoters().isUnsealed() || it.formerArchiveMembers().isEmpty())
-            .map(FaultyDirectory::listSoleVoters)
+        record
+            .filter(it -> it.findSingleHost().isPresent())
+            .map(ViewRecord::listVoters)
+            .or(
+                () ->
+                    record
+                        .filter(
+                            it ->
+                                it.soleVoters().isUnsealed() || it.formerArchiveMembers().isEmpty())
+                        .map(FaultyDirectory::listSoleVoters))
             .orElse(List.of());
     return archive.memberCount() != 1
         && !soleVoters.isEmpty()
