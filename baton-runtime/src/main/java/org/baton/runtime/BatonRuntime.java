@@ -18,6 +18,7 @@ import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.member.join.StartMode;
+import org.baton.core.memory.NodeRegion;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.storage.record.FoundingAuthorization;
 import org.baton.runtime.disk.FileDisk;
@@ -84,29 +85,30 @@ public final class BatonRuntime implements Baton.Implementation {
     }
   }
 
-  /** Calls {@code mode} last, so that invalid settings or a used port consume no authorization. */
   private static Member startFounder(
-      MemberConfig requested, Application application, Supplier<StartMode> mode) {
-    checkNettyVersion();
-    MemberConfig config = DirectMemoryLimit.limitRetention(requested);
+      MemberConfig config, Application application, Supplier<StartMode> mode) {
     config.modules().forEach(spec -> validateFoundingModule(config, spec));
-    return RuntimeMember.start(
-        config,
-        JarModuleLoader::new,
-        (self, platform) -> StackMember.start(self, config, application, platform, mode.get()));
+    return startMember(config, application, mode, NodeRegion.DEFAULT_LOG_BYTES);
   }
 
   @Override
-  public Member join(MemberConfig requested, Application application) {
-    checkNettyVersion();
-    MemberConfig config = DirectMemoryLimit.limitRetention(requested);
+  public Member join(MemberConfig config, Application application) {
     if (config.seeds().isEmpty() && config.dataDirectory().isEmpty()) {
       throw new IllegalArgumentException("seeds is empty; a member joins through at least one");
     }
+    return startMember(config, application, () -> StartMode.JOIN, NodeRegion.DEFAULT_LOG_BYTES);
+  }
+
+  /** Calls {@code mode} last, so that invalid settings or a used port consume no authorization. */
+  static Member startMember(
+      MemberConfig requested, Application application, Supplier<StartMode> mode, long maxLogBytes) {
+    checkNettyVersion();
+    MemberConfig config = DirectMemoryLimit.limitRetention(requested);
     return RuntimeMember.start(
         config,
+        maxLogBytes,
         JarModuleLoader::new,
-        (self, platform) -> StackMember.start(self, config, application, platform, StartMode.JOIN));
+        (self, platform) -> StackMember.start(self, config, application, platform, mode.get()));
   }
 
   @Override

@@ -90,6 +90,7 @@ final class RuntimeMember implements ManagedMember {
   /** Binds the address, and runs the member that {@code createMember} returns. */
   static RuntimeMember start(
       MemberConfig config,
+      long maxLogBytes,
       BiFunction<MemberConfig, Optional<ReloadingCredentials>, ModuleLoader> createLoader,
       BiFunction<Peer, Platform, StackMember> createMember) {
     BatonRuntime.checkAdvertisedAddress(config);
@@ -117,6 +118,7 @@ final class RuntimeMember implements ManagedMember {
               network,
               disk,
               config.sharedMemoryDirectory().filter(_ -> sharedMemoryId != 0),
+              maxLogBytes,
               jars,
               loop);
       StackMember stackMember = createMember.apply(self, platform);

@@ -62,6 +62,7 @@ final class RuntimePlatform implements Platform {
       TcpNetwork network,
       @Nullable FileDisk disk,
       Optional<Path> sharedMemoryDirectory,
+      long maxLogBytes,
       ModuleLoader moduleLoader,
       ProtocolLoop loop) {
     this.disk = disk;
@@ -71,6 +72,7 @@ final class RuntimePlatform implements Platform {
     nodeDirectory =
         new NodeDirectory(
             sharedMemoryDirectory,
+            maxLogBytes,
             self.id(),
             priorities.createFactory(
                 createThreadBuilder("node", self).daemon(), ThreadPriorities.Role.NODE));

@@ -28,6 +28,7 @@ import org.baton.api.ModuleSpec;
 import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.core.member.join.StartMode;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
 
@@ -40,6 +41,9 @@ final class WarmUpGroup implements AutoCloseable {
 
   /** Enough to compile the methods that run for each message, block or frame. */
   private static final int ROUND_COUNT = 48;
+
+  /** Every process of a host may warm up at the same time, with two logs each. */
+  private static final long LOG_BYTES = 24 << 20;
 
   private static final int MAX_ATTEMPTS = 3;
   private static final int SWAP_COUNT = 3;
@@ -145,12 +149,12 @@ final class WarmUpGroup implements AutoCloseable {
     } else {
       builder.disableSecurity();
     }
-    if (members.isEmpty()) {
-      members.add(BatonRuntime.foundTemporaryGroup(builder.build(), applications.get()));
-    } else {
+    if (!members.isEmpty()) {
       builder.seeds(List.of(members.getFirst().getSelf().address()));
-      members.add(Baton.join(builder.build(), applications.get()));
     }
+    StartMode mode = members.isEmpty() ? StartMode.FOUND : StartMode.JOIN;
+    members.add(
+        BatonRuntime.startMember(builder.build(), applications.get(), () -> mode, LOG_BYTES));
     await(members.getLast().whenJoined());
   }
 

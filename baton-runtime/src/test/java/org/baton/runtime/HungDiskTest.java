@@ -10,6 +10,7 @@ import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.member.join.StartMode;
+import org.baton.core.memory.NodeRegion;
 import org.baton.runtime.loader.JarModuleLoader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +46,7 @@ class HungDiskTest {
     try (Member member =
         RuntimeMember.start(
             config,
+            NodeRegion.DEFAULT_LOG_BYTES,
             JarModuleLoader::new,
             (self, platform) -> {
               platform.getBackgroundExecutor().execute(channel::blockInWrite);

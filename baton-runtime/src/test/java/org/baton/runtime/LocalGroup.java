@@ -29,6 +29,7 @@ import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.member.join.StartMode;
+import org.baton.core.memory.NodeRegion;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
 import org.baton.runtime.loader.JarModuleLoader;
@@ -184,6 +185,7 @@ final class LocalGroup implements AfterEachCallback {
     Member member =
         RuntimeMember.start(
             config,
+            NodeRegion.DEFAULT_LOG_BYTES,
             loaderFactory,
             (self, platform) -> {
               platforms.put(self, platform);

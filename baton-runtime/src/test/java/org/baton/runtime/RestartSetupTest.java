@@ -25,6 +25,7 @@ import org.baton.api.PendingRestart;
 import org.baton.api.Termination;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.member.join.StartMode;
+import org.baton.core.memory.NodeRegion;
 import org.baton.core.platform.Disk;
 import org.baton.core.platform.Platform;
 import org.baton.runtime.ApiGuideTest.Total;
@@ -131,6 +132,7 @@ class RestartSetupTest {
       members.add(
           RuntimeMember.start(
               config,
+              NodeRegion.DEFAULT_LOG_BYTES,
               JarModuleLoader::new,
               (self, platform) -> {
                 Disk disk =

@@ -34,6 +34,7 @@ final class MappedRegion implements NodeRegion {
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private final NodeFile file;
+  private final long maxLogBytes;
   private final ThreadFactory threadFactory;
   private final FutexThreads threads;
   private final ByteBuffer words;
@@ -43,8 +44,9 @@ final class MappedRegion implements NodeRegion {
   private int ownSlotIndex;
 
   /** Takes ownership of {@code file}. */
-  MappedRegion(NodeFile file, ThreadFactory threadFactory) throws IOException {
+  MappedRegion(NodeFile file, long maxLogBytes, ThreadFactory threadFactory) throws IOException {
     this.file = file;
+    this.maxLogBytes = maxLogBytes;
     this.threadFactory = threadFactory;
     try {
       if (!file.allocateRange(0, DATA_OFFSET)) {
@@ -76,7 +78,8 @@ final class MappedRegion implements NodeRegion {
   @Override
   public long computeLogBytes() throws IOException {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    return computeLogBytes(file.readFreeBytes(), system.getTotalMemorySize());
+    return Math.min(
+        computeLogBytes(file.readFreeBytes(), system.getTotalMemorySize()), maxLogBytes);
   }
 
   /**

@@ -33,14 +33,17 @@ public final class NodeDirectory implements AutoCloseable {
   private static final Path CLOCK_OFFSETS = Path.of("/proc/self/timens_offsets");
 
   private final Optional<Path> directory;
+  private final long maxLogBytes;
   private final long memberId;
   private final ThreadFactory threadFactory;
   private final List<NodeMemory> attachments = new ArrayList<>();
   private boolean closed;
 
   /** Without a {@code directory}, the member's node is private. */
-  public NodeDirectory(Optional<Path> directory, long memberId, ThreadFactory threadFactory) {
+  public NodeDirectory(
+      Optional<Path> directory, long maxLogBytes, long memberId, ThreadFactory threadFactory) {
     this.directory = directory.filter(_ -> Linux.IS_AVAILABLE);
+    this.maxLogBytes = maxLogBytes;
     this.memberId = memberId;
     this.threadFactory = threadFactory;
   }
@@ -94,7 +97,8 @@ public final class NodeDirectory implements AutoCloseable {
     if (directory.isPresent()) {
       try {
         deleteAbandoned(directory.get());
-        MappedRegion region = new MappedRegion(NodeFile.create(getPath(memberId)), threadFactory);
+        MappedRegion region =
+            new MappedRegion(NodeFile.create(getPath(memberId)), maxLogBytes, threadFactory);
         return register(NodeMemory.attach(region, memberId, memberId));
       } catch (IOException e) {
         logPrivateNode(directory.get(), e);
@@ -107,7 +111,8 @@ public final class NodeDirectory implements AutoCloseable {
   public Optional<NodeMemory> attachToNode(long nodeId) {
     if (directory.isPresent()) {
       try {
-        MappedRegion region = new MappedRegion(NodeFile.open(getPath(nodeId)), threadFactory);
+        MappedRegion region =
+            new MappedRegion(NodeFile.open(getPath(nodeId)), maxLogBytes, threadFactory);
         if (NodeMemory.isAttachable(region)) {
           return Optional.of(register(NodeMemory.attach(region, nodeId, memberId)));
         }

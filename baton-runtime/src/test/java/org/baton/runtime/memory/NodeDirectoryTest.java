@@ -18,6 +18,7 @@ import java.util.concurrent.CountDownLatch;
 import org.baton.core.memory.LogReader;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.memory.NodeRegion;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -98,6 +99,20 @@ class NodeDirectoryTest {
   void hostWithTooLittleMemoryGetsNoLog(long free, long limit) {
     assertThatThrownBy(() -> MappedRegion.computeLogBytes(free << 20, limit << 20))
         .hasMessageContaining("they are %d and %d MiB", free, limit);
+  }
+
+  @Test
+  void secondMemberAllocatesTheLogWithinItsLimit() {
+    NodeMemory creator = addMember().createNode();
+    assertThat(creator.getLogCapacityBytes()).isZero();
+    members.add(
+        new NodeDirectory(
+            Optional.of(directory), 24 << 20, 2, Thread.ofPlatform().daemon().factory()));
+
+    assertThat(members.getLast().attachToNode(1)).isPresent();
+    assertThat(addMember().attachToNode(1)).isPresent();
+
+    assertThat(creator.getLogCapacityBytes()).isEqualTo(24 << 20);
   }
 
   @Test
@@ -198,7 +213,10 @@ class NodeDirectoryTest {
   private NodeDirectory addMember() {
     members.add(
         new NodeDirectory(
-            Optional.of(directory), members.size() + 1L, Thread.ofPlatform().daemon().factory()));
+            Optional.of(directory),
+            NodeRegion.DEFAULT_LOG_BYTES,
+            members.size() + 1L,
+            Thread.ofPlatform().daemon().factory()));
     return members.getLast();
   }
 

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.baton.core.memory.MemberSlot;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.memory.NodeRegion;
 import org.baton.core.memory.NodeState;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,10 @@ class NodeStressTest {
   void membersSeeOneIntactLogWhileOthersAreStoppedAndKilled() throws Exception {
     try (var nodes =
         new NodeDirectory(
-            Optional.of(directory), StressMember.NODE_ID, Thread.ofPlatform().factory())) {
+            Optional.of(directory),
+            NodeRegion.DEFAULT_LOG_BYTES,
+            StressMember.NODE_ID,
+            Thread.ofPlatform().factory())) {
       NodeMemory memory = nodes.createNode();
       for (int round = 1; round <= ROUND_COUNT; round++) {
         while (children.size() < PROCESS_COUNT) {

@@ -15,6 +15,7 @@ import org.baton.core.memory.LogView;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.MemberSlot;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.memory.NodeRegion;
 import org.baton.core.memory.PinnedRecords;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,12 @@ final class StressMember {
                   error.printStackTrace(System.err);
                   Runtime.getRuntime().halt(1);
                 });
-    var nodes = new NodeDirectory(Optional.of(Path.of(arguments[0])), memberId, threads.factory());
+    var nodes =
+        new NodeDirectory(
+            Optional.of(Path.of(arguments[0])),
+            NodeRegion.DEFAULT_LOG_BYTES,
+            memberId,
+            threads.factory());
     threads.start(new StressMember(nodes.attachToNode(NODE_ID).orElseThrow(), memberId)::runSteps);
     System.in.readAllBytes();
   }
