@@ -1,5 +1,5 @@
 /*
- * What nodes retain, and how a lagging one skips ahead (node.skip.SnapshotModule, node.view.StableSlots
+ * What nodes retain, and how a lagging one skips ahead (node.skip.SkipModule, node.view.StableSlots
  * and node.view.LearnerPolicy).
  *
  * log.pml shows that all nodes hold prefixes of one sequence, also across leader changes and skips. A
@@ -160,6 +160,11 @@ inline skipToSnapshotOf(donor) {
 }
 
 #define self (_pid - 1)
+#define isHeldIfVoter(node, slot) \
+  (!contains(voters, node) || heldSlots[(node) % NODE_COUNT] >= (slot))
+#define isHeldByAllVoters(slot) \
+  (isHeldIfVoter(0, slot) && isHeldIfVoter(1, slot) && isHeldIfVoter(2, slot) \
+   && isHeldIfVoter(3, slot) && isHeldIfVoter(4, slot))
 
 active [NODE_COUNT] proctype runNode() {
   do
@@ -175,7 +180,7 @@ active [NODE_COUNT] proctype runNode() {
     gapEnds[self] = (isIntact(self) -> 0 : gapEnds[self])
   }
 
-  /* SnapshotHistory.advance */
+  /* SkipModule.releaseStableSlots */
   :: d_step {
 #ifdef FULL_LOG
     snapshotSlots[self] < heldSlots[self] && (snapshotSlots[self] < stableSlot || snapshotSlots[self] < durableSlot) ->
@@ -212,7 +217,8 @@ active [NODE_COUNT] proctype runNode() {
     contains(learners, self) && consumedSlots[self] <= durableSlot && isIntact(self) ->
 #else
     contains(learners, self) && consumedSlots[self] <= durableSlot && isIntact(self) &&
-    snapshotSlots[self] <= stableSlot && heldSlots[self] >= stableSlot ->
+    (snapshotSlots[self] <= stableSlot || isHeldByAllVoters(snapshotSlots[self])) &&
+    heldSlots[self] >= stableSlot ->
 #endif
     changeVoters((voters | (1 << self)))
   }

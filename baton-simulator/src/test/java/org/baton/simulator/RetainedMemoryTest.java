@@ -283,13 +283,14 @@ class RetainedMemoryTest {
   }
 
   @Test
-  void laggingNodeIsEvictedBeforeTheHeapOfAnotherIsFull() {
+  void laggingNodeSkipsAheadBeforeTheHeapOfAnotherIsFull() {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(3),
         cluster -> {
-          cluster.getMembers().get(1).getProcess().setMaxHeapBytes(4 << 20);
-          Peer laggard = cluster.getMembers().getLast().getSelf();
+          cluster.forbidEvictions();
+ cluster.getMembers().forEach(it -> it.getProcess().setMaxHeapBytes(4 << 20));
+ Peer laggard = cluster.getMembers().getLast().getSelf();
           cluster.getWorkload().start(Workload.Settings.steady(200));
           var network = cluster.getWorld().getNetwork();
 
@@ -301,11 +302,10 @@ class RetainedMemoryTest {
           cluster.runFor(Duration.ofSeconds(8));
           network.setInterceptor(it -> it);
 
-          assertThat(listDeparted(cluster)).containsExactly(laggard);
-        });
-  }
+          assertThat(cluster.sumCounter("node_skips")).isPositive();
+ }); }
 
-  private static void runWithSlowConsumer(Cluster cluster, SimulatedMember member) {
+ private static void runWithSlowConsumer(Cluster cluster, SimulatedMember member) {
     cluster.getFaults().slowConsumer(member, Duration.ofMillis(50), Duration.ofSeconds(15));
     cluster.runFor(Duration.ofSeconds(10));
   }

@@ -1,5 +1,6 @@
 package org.baton.core.node.view;
 
+import org.baton.core.state.Node;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
@@ -53,16 +54,14 @@ final class LearnerPolicy {
 
   /**
    * Each voter must have a snapshot to which a lagging node may skip. A new node has no earlier
-   * slot, so it first gives the others the time of a tolerated pause to reach its admission.
+   * slot, so it first gives the voters the time of a tolerated pause to reach its admission.
    */
   List<Long> selectPromotions(Membership membership, Set<Long> removedIds) {
-    return listReadyLearners(membership, removedIds).stream()
-        .filter(
-            learner ->
-                learner.nodeStatus().stableSlot()
+    List<Node> votingNodes = membership.nodes().stream().filter(node -> !removedIds.containsAll(node.voterIds())).toList();
+    return listReadyLearners(membership, removedIds).stream().filter(learner -> learner.nodeStatus().stableSlot()
                     <= (getReadyNanos(learner) > TIMING.getProbationNanos()
                         ? stableSlots.computeStableSlot(membership)
-                        : stableSlots.findMinExecutedSlot(membership, removedIds)))
+                        : stableSlots.findMinExecutedSlot(votingNodes)))
         .map(learner -> learner.report().memberId())
         .toList();
   }

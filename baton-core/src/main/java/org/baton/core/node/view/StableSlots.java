@@ -1,5 +1,6 @@
 package org.baton.core.node.view;
 
+import org.baton.core.state.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -43,16 +44,15 @@ final class StableSlots {
             .mapToLong(member -> member.map(it -> it.report().consumedSlot()).orElse(0L))
             .sorted()
             .toArray();
-    long executedSlot = findMinExecutedSlot(membership, Set.of());
+    long executedSlot = findMinExecutedSlot(membership.nodes());
     return Math.max(
         log.getStableSlot(), Math.max(consumedSlots[consumedSlots.length / 2], executedSlot));
   }
 
-  /** Returns the last slot that all nodes have executed which remain without {@code removedIds}. */
-  long findMinExecutedSlot(Membership membership, Set<Long> removedIds) {
-    return membership.nodes().stream()
-        .filter(node -> !removedIds.containsAll(node.listMemberIds()))
-        .map(node -> statuses.findLastStatus(node.toPeer()))
+  /** Returns the last slot that all of {@code nodes} have executed. */
+  long findMinExecutedSlot(List<Node> nodes) {
+    return nodes.stream()
+.map(node -> statuses.findLastStatus(node.toPeer()))
         .mapToLong(status -> status.map(Status::executedSlot).orElse(0L))
         .min()
         .orElse(0);
