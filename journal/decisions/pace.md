@@ -8,6 +8,16 @@ the slowest third of the hosts if those are more and still a minority.
 In a lasting overload, that third always falls behind. Evicting it would shrink the group, and then a third of the rest, and so on. So the older rule stays:
 once a member that has at least half of the others' rate is 30 s behind in an overload, the pace follows it. One with less than half is not awaited, because it would halve everyone's rate.
 
+The coordinators log a warning for each member that gets that far behind, awaited or not.
+
+## Controls that could not be deleted
+
+| Control | Without it | Runs |
+| --- | --- | --- |
+| `ReleasePacer` | A burst beside a slow link: a quiet p99 of 240 to 370 ms instead of 190 to 220. Overload seed 170: 66% goodput instead of 77%. The two market opens moved both ways | Four seeds, and one each |
+| `LateSenders` | Not tried. A node that lags within the repair tail does not skip, so its senders would still get one share per lag | |
+| `CallbackWaits`, `PipelinedSender` | Not tried. They concern callbacks that wait for sends, and pipelined clients, which the new pace does not change | |
+
 ## Large messages (O42)
 
 A sender of 1 MiB messages on links of 200 Mbit/s raised the quiet senders' median from 11 ms to 250 or 300. Its share was fair by bytes. The cause was the target delay:

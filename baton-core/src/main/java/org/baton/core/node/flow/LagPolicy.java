@@ -3,6 +3,8 @@ package org.baton.core.node.flow;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.slf4j.Logger;
+import org.baton.core.text.PlainTextLogger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,6 +25,8 @@ import org.baton.core.timing.TimingConfig;
  * nothing.
  */
 final class LagPolicy {
+  private static final Logger LOG = PlainTextLogger.getLogger(LagPolicy.class);
+
   private static final long MAX_STALL_NANOS = TimingConfig.DEFAULT.getProgressTimeoutNanos();
   private static final long CAUGHT_UP_LAG_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
@@ -57,6 +61,7 @@ final class LagPolicy {
     long queuedBytes;
 
     long snapshotNanos = Long.MIN_VALUE / 2;
+    boolean hasWarned;
 
     Progress(VoterProgress report, long nodeLagBytes, long nowNanos) {
       this.report = report;
@@ -67,7 +72,7 @@ final class LagPolicy {
 
   private final TreeMap<Long, Sample> samples = new TreeMap<>();
   private final Map<Long, Progress> voters = new LinkedHashMap<>();
-  private int voterCount;
+  private Map<Long, Peer> membersById = Map.of();
   private boolean hasArchives;
 
   /** What the keepers of a memory-only group retain, if their setting is this member's. */
@@ -84,8 +89,8 @@ final class LagPolicy {
 
   void setGroup(List<Peer> members, boolean isDurable) {
     hasArchives = isDurable;
-    voterCount = members.size();
-    voters.keySet().retainAll(members.stream().map(Peer::id).collect(Collectors.toSet()));
+    membersById = members.stream().collect(Collectors.toMap(Peer::id, it -> it));
+    voters.keySet().retainAll(membersById.keySet());
   }
 
   /** The history also covers the longest snapshot delay. */
@@ -174,6 +179,7 @@ final class LagPolicy {
       laggardCount += lag.nanos() > MIN_EVICTION_LAG_NANOS ? 1 : 0;
       if (lag.nanos() < CAUGHT_UP_LAG_NANOS) {
         voter.caughtUpNanos = nowNanos - 2 * lag.nanos();
+        voter.hasWarned = false;
       }
       long lagNanos = Math.min(lag.nanos(), nowNanos - groupLagNanos);
       double timeFraction = (double) (lagNanos - report.snapshotDelayNanos()) / RETENTION_NANOS;
@@ -188,19 +194,28 @@ final class LagPolicy {
         removals.add(new Removal(entry.getKey(), false, reason));
       }
       boolean hasHalfRate = 2 * lag.nanos() <= nowNanos - voter.caughtUpNanos;
+      boolean isAtRisk = Math.max(timeFraction, historyUsage / EVICTION_USAGE) > 0.5;
+      if (isAtRisk && !voter.hasWarned && lagNanos > MIN_EVICTION_LAG_NANOS) {
+        voter.hasWarned = true;
+        LOG.warn(
+            "{} lags by {} ms, and is evicted if it falls out of the history; {}",
+            membersById.get(entry.getKey()),
+            NANOSECONDS.toMillis(lag.nanos()),
+            isOverloaded && hasHalfRate
+                ? "the senders now wait for it"
+                : "lower the load, or give it more CPU time or bandwidth");
+      }
       // A tolerated pause must not outlast a small history.
       if ((historyUsage > 0.5 && lagNanos < MIN_EVICTION_LAG_NANOS / 2)
-          || (isOverloaded
-              && hasHalfRate
-              && Math.max(timeFraction, historyUsage / EVICTION_USAGE) > 0.5)) {
+          || (isOverloaded && hasHalfRate && isAtRisk)) {
         awaitedIds.add(entry.getKey());
       }
     }
-    if (2 * laggardCount > voterCount) {
+    if (2 * laggardCount > membersById.size()) {
       groupLagNanos = nowNanos;
     }
     // A voter that has not reported to this leader yet may lag too.
-    if (2 * (voters.size() - laggardCount) < voterCount) {
+    if (2 * (voters.size() - laggardCount) < membersById.size()) {
       removals.clear();
     }
     return new Assessment(removals, awaitedIds);
