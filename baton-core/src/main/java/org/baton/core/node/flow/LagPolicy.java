@@ -3,8 +3,6 @@ package org.baton.core.node.flow;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import org.slf4j.Logger;
-import org.baton.core.text.PlainTextLogger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,7 +15,9 @@ import org.baton.api.Peer;
 import org.baton.core.service.Flow;
 import org.baton.core.service.VoterProgress;
 import org.baton.core.state.Removal;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
+import org.slf4j.Logger;
 
 /**
  * Decides about the voters that the pace has left behind. One is evicted if it consumes nothing, or
