@@ -289,8 +289,8 @@ class RetainedMemoryTest {
         ClusterSettings.of(3),
         cluster -> {
           cluster.forbidEvictions();
- cluster.getMembers().forEach(it -> it.getProcess().setMaxHeapBytes(4 << 20));
- Peer laggard = cluster.getMembers().getLast().getSelf();
+          cluster.getMembers().forEach(it -> it.getProcess().setMaxHeapBytes(4 << 20));
+          Peer laggard = cluster.getMembers().getLast().getSelf();
           cluster.getWorkload().start(Workload.Settings.steady(200));
           var network = cluster.getWorld().getNetwork();
 
@@ -303,9 +303,10 @@ class RetainedMemoryTest {
           network.setInterceptor(it -> it);
 
           assertThat(cluster.sumCounter("node_skips")).isPositive();
- }); }
+        });
+  }
 
- private static void runWithSlowConsumer(Cluster cluster, SimulatedMember member) {
+  private static void runWithSlowConsumer(Cluster cluster, SimulatedMember member) {
     cluster.getFaults().slowConsumer(member, Duration.ofMillis(50), Duration.ofSeconds(15));
     cluster.runFor(Duration.ofSeconds(10));
   }

@@ -1,6 +1,5 @@
 package org.baton.core.node.view;
 
-import org.baton.core.state.Node;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.Statuses;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
 import org.baton.core.state.Removal;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
@@ -57,8 +57,14 @@ final class LearnerPolicy {
    * slot, so it first gives the voters the time of a tolerated pause to reach its admission.
    */
   List<Long> selectPromotions(Membership membership, Set<Long> removedIds) {
-    List<Node> votingNodes = membership.nodes().stream().filter(node -> !removedIds.containsAll(node.voterIds())).toList();
-    return listReadyLearners(membership, removedIds).stream().filter(learner -> learner.nodeStatus().stableSlot()
+    List<Node> votingNodes =
+        membership.nodes().stream()
+            .filter(node -> !removedIds.containsAll(node.voterIds()))
+            .toList();
+    return listReadyLearners(membership, removedIds).stream()
+        .filter(
+            learner ->
+                learner.nodeStatus().stableSlot()
                     <= (getReadyNanos(learner) > TIMING.getProbationNanos()
                         ? stableSlots.computeStableSlot(membership)
                         : stableSlots.findMinExecutedSlot(votingNodes)))

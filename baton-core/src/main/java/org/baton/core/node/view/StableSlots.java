@@ -1,6 +1,5 @@
 package org.baton.core.node.view;
 
-import org.baton.core.state.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +12,7 @@ import org.baton.core.service.Status;
 import org.baton.core.service.Statuses;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 
@@ -52,7 +52,7 @@ final class StableSlots {
   /** Returns the last slot that all of {@code nodes} have executed. */
   long findMinExecutedSlot(List<Node> nodes) {
     return nodes.stream()
-.map(node -> statuses.findLastStatus(node.toPeer()))
+        .map(node -> statuses.findLastStatus(node.toPeer()))
         .mapToLong(status -> status.map(Status::executedSlot).orElse(0L))
         .min()
         .orElse(0);
