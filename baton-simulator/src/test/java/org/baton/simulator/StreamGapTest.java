@@ -104,11 +104,10 @@ class StreamGapTest {
         3,
         cluster -> {
           SimulatedMember laggard =
-              listArchiving(cluster).stream().filter(it -> !cluster.listDelegates().contains(it)).findAny().orElseThrow();
+              listArchiving(cluster).stream().filter(cluster.listDelegates()::contains).filter(it -> it != Scripts.getLeader(cluster)).findAny().orElseThrow();
           long snapshotCount = laggard.getStatus().counters().get("archive_snapshots");
-          cluster.getFaults().pause(laggard, Duration.ofMillis(1600));
- cluster.runFor(Duration.ofMillis(1700));
- assertThat(countGaps(laggard)).isOne();
+          cluster.getFaults().pause(laggard, Duration.ofMillis(1500));
+ awaitCondition(cluster, "a gap", () -> countGaps(laggard) == 1, TIMEOUT);
           awaitCatchUp(cluster, laggard);
           awaitCondition(
               cluster,
