@@ -21,6 +21,7 @@ import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
+import org.baton.core.member.diagnostics.Stall;
 import org.baton.core.storage.record.ArchiveCatalog;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -113,6 +114,9 @@ final class GroupShutdownTest {
           cluster.runFor(Duration.ofMillis(500));
 
           assertThat(sender.send(new byte[16])).isEqualTo(Refusal.TERMINATED.code());
+          assertThat(cluster.await(sender.collectDiagnostics()).stall())
+              .map(Stall::cause)
+              .contains(Stall.Cause.SHUTDOWN);
           long lastIndex = ShutdownCheck.awaitEnd(cluster, result, members);
           assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence);
           assertRestartsAfter(cluster, lastIndex);

@@ -17,6 +17,7 @@ public final class ChannelIds {
   public static final int RESTART = 13;
   public static final int RELAY = 14;
   public static final int ROUND_TRIP_PROBE = 15;
+  public static final int NODE_SNAPSHOTS = 16;
   public static final int MODULE_WINDOWS = 20;
   public static final int LINK_CHECKS = 21;
   public static final int LINK_PROBES = 22;
@@ -28,6 +29,7 @@ public final class ChannelIds {
   public static final int REMOVAL_QUERIES = 34;
   public static final int FLOW_REPORTS = 40;
   public static final int FLOW_GRANTS = 41;
+  public static final int RESPONSE_PROBES = 45;
 
   /** Shares its module with an order algorithm, whose own ids start at 1. */
   public static final int VOTE_LOG_ADAPTER = Short.MAX_VALUE;

@@ -24,6 +24,7 @@ public final class Simulation {
       List.of(
           "recoveries_opened",
           "takeovers",
+          "node_skips",
           "node_log_overruns",
           "node_memory_shortages",
           "ordering_deadlines_missed",

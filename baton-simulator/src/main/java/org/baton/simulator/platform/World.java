@@ -25,6 +25,7 @@ public final class World {
   private volatile @Nullable HandlerGuard activeGuard;
   private @Nullable Function<SimulatedProcess, ProcessCosts> costFactory;
   private boolean hasRealChunks;
+  private long maxRepairTailBytes = Long.MAX_VALUE;
   private LongSupplier logBytes = () -> NodeRegion.DEFAULT_LOG_BYTES;
   private long maxTaskDelayNanos = MICROSECONDS.toNanos(200);
 
@@ -86,6 +87,15 @@ public final class World {
 
   long getMaxTaskDelayNanos() {
     return maxTaskDelayNanos;
+  }
+
+  /** A node that lags by more than {@code byteCount} skips ahead. */
+  public void setMaxRepairTailBytes(long byteCount) {
+    maxRepairTailBytes = byteCount;
+  }
+
+  long getMaxRepairTailBytes() {
+    return maxRepairTailBytes;
   }
 
   /** Limits how long a thread takes to wake. Background tasks take up to 20 times as long. */

@@ -54,24 +54,17 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
         position, archivedPosition, durableEpoch, List.copyOf(heldSlots), reports.save());
   }
 
-  /** Called before the first notification of the {@link Group}. */
+  /** Called before the {@link Group} notifies of {@code savedState}. */
   public void restore(SavedDurability saved, GroupState savedState) {
-    state = savedState;
+
     position = saved.position();
     archivedPosition = saved.archivedPosition();
+    heldSlots.clear();
     heldSlots.addAll(saved.heldSlots());
     reports.restore(saved.reports());
+    applyState(savedState);
     durableEpoch = saved.durableEpoch();
     events.onEpochDurable(durableEpoch);
-  }
-
-  /** Returns the last executed slot that the archives store. */
-  public long getLastArchivedSlot() {
-    return heldSlots.stream()
-        .filter(HeldSlot::isArchived)
-        .mapToLong(slot -> slot.position().slotIndex())
-        .max()
-        .orElse(archivedPosition.slotIndex());
   }
 
   @Override
@@ -119,6 +112,10 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
 
   @Override
   public void onState(GroupState newState, Roster roster) {
+    applyState(newState);
+  }
+
+  private void applyState(GroupState newState) {
     state = newState;
     durability = newState.durability().orElse(null);
     if (durability != null) {

@@ -67,8 +67,7 @@ public final class UndurableLimit implements Group.Events {
       boolean isStalled = group.getExecutedSlot() - durableSlot > MAX_UNDURABLE_SLOT_COUNT;
       byteCount = isStalled ? 0 : byteCount - group.countExcessHeldBytes();
     }
-    // The log also holds the blocks that the store retains for lagging nodes.
-    durableSlot = Math.min(durableSlot, group.getStableSlot());
+
     log.limitOrdering(LIMIT_ID, durableSlot, byteCount);
   }
 

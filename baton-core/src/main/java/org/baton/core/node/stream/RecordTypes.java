@@ -24,6 +24,8 @@ public final class RecordTypes {
   public static final int REPLICA = 17;
   public static final int STATE = 18;
   public static final int RESULTS = 19;
+  public static final int STABLE_STATE = 20;
+  public static final int STABLE_RESULTS = 21;
 
   /** Has no content. It fills a chunk. */
   static final int PADDING = 8;

@@ -16,15 +16,13 @@ import org.baton.core.block.Block;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.memory.Reserve;
-import org.baton.core.node.block.BlockStoreModule;
-import org.baton.core.node.durability.DurabilityModule;
-import org.baton.core.node.durability.SavedDurability;
-import org.baton.core.node.execution.DeliveryModule;
 import org.baton.core.node.execution.SavedExecution;
 import org.baton.core.node.execution.SavedState;
 import org.baton.core.node.liveness.LivenessModule;
-import org.baton.core.node.log.ReplicatedLog;
 import org.baton.core.node.log.SavedReplica;
+import org.baton.core.node.skip.NodeSnapshot;
+import org.baton.core.node.skip.ReplicatedModules;
+import org.baton.core.node.skip.SkipModule;
 import org.baton.core.node.stream.NodeLog;
 import org.baton.core.node.stream.RecordTypes;
 import org.baton.core.slot.Slot;
@@ -35,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps in the node's log what a successor needs to continue as the same participant: the promise,
- * the slots, the blocks, and the result of executing them.
+ * the stable snapshot, the slots and blocks after it, and the result of executing them.
  *
  * <p>A turn of the node side runs until the stack is idle. One commit then publishes its changes
  * together with its part of the stream, and only after that are its frames sent. A takeover
@@ -47,26 +45,23 @@ public final class TakeoverLog {
   private static final Codec<SavedReplica> REPLICA_CODEC = Codec.of(SavedReplica.class);
   private static final Codec<SavedState> STATE_CODEC = Codec.of(SavedState.class);
   private static final Codec<SavedResults> RESULTS_CODEC = Codec.of(SavedResults.class);
+  private static final Codec<NodeSnapshot.Results> STABLE_RESULTS_CODEC =
+      Codec.of(NodeSnapshot.Results.class);
 
-  /** The modules whose state a takeover must preserve. */
-  public record Modules(
-      BlockStoreModule store,
-      ReplicatedLog log,
-      DeliveryModule delivery,
-      DurabilityModule durability,
-      LivenessModule liveness) {}
-
-  record SavedResults(
-      SavedExecution execution, SavedDurability durability, Map<Long, Long> silences) {}
+  record SavedResults(NodeSnapshot.Results results, Map<Long, Long> silences) {}
 
   private record SavedSlot(Slot slot, long position) {}
 
   private final NodeLog nodeLog;
   private final LogWriter writer;
-  private final Modules modules;
+  private final ReplicatedModules modules;
+  private final SkipModule snapshots;
+  private final LivenessModule liveness;
   private final SavedValue<SavedReplica> savedReplica;
   private final SavedValue<SavedState> savedState;
   private final SavedValue<SavedResults> savedResults;
+  private final SavedValue<SavedState> stableState;
+  private final SavedValue<NodeSnapshot.Results> stableResults;
 
   /** The last record of each slot index. */
   private final TreeMap<Long, SavedSlot> savedSlots = new TreeMap<>();
@@ -76,13 +71,17 @@ public final class TakeoverLog {
 
   private @Nullable SavedResults results;
 
-  public TakeoverLog(NodeLog nodeLog, Modules modules) {
+  public TakeoverLog(NodeLog nodeLog, SkipModule snapshots, LivenessModule liveness) {
+    this.snapshots = snapshots;
+    this.liveness = liveness;
     this.nodeLog = nodeLog;
     this.writer = nodeLog.getWriter();
-    this.modules = modules;
+    this.modules = snapshots.getModules();
     savedReplica = new SavedValue<>(writer, RecordTypes.REPLICA, REPLICA_CODEC);
     savedState = new SavedValue<>(writer, RecordTypes.STATE, STATE_CODEC);
     savedResults = new SavedValue<>(writer, RecordTypes.RESULTS, RESULTS_CODEC);
+    stableState = new SavedValue<>(writer, RecordTypes.STABLE_STATE, STATE_CODEC);
+    stableResults = new SavedValue<>(writer, RecordTypes.STABLE_RESULTS, STABLE_RESULTS_CODEC);
   }
 
   /**
@@ -95,14 +94,13 @@ public final class TakeoverLog {
       setSlotPosition(slot, writer.append(RecordTypes.SLOT, SLOT_CODEC.encode(slot)));
     }
     retainSlotsOf(replica);
-    Map<Long, Long> silences = modules.liveness().saveSilences();
+    Map<Long, Long> silences = liveness.saveSilences();
     if (results == null
         || !results.silences().equals(silences)
-        || results.execution().executedSlot() != modules.delivery().getExecutedSlot()) {
-      results =
-          new SavedResults(
-              modules.delivery().saveExecution(), modules.durability().save(), silences);
-      SavedExecution execution = results.execution();
+        || results.results().execution().position().index()
+            != modules.delivery().getExecutedSlot()) {
+      results = new SavedResults(modules.saveResults(), silences);
+      SavedExecution execution = results.results().execution();
       nodeLog.resolveBlocks(
           id -> execution.isResolved(id) || modules.store().findBlock(id) == null);
     }
@@ -115,6 +113,10 @@ public final class TakeoverLog {
     position =
         Math.min(position, savedState.save(modules.delivery().saveState(), retainedPosition));
     position = Math.min(position, savedResults.save(results, retainedPosition));
+    NodeSnapshot stable = snapshots.getStableSnapshot();
+    position = Math.min(position, stableState.save(stable.state(), retainedPosition));
+    position = Math.min(position, stableResults.save(stable.results(), retainedPosition));
+
     writer.setCheckpoint(position);
     return position;
   }
@@ -125,12 +127,16 @@ public final class TakeoverLog {
     savedReplica.clear();
     savedState.clear();
     savedResults.clear();
+    stableState.clear();
+    stableResults.clear();
+
     writer.setCheckpoint(NodeMemory.NO_POSITION);
   }
 
   /**
    * Gives the new modules of {@code node} the state of its last commit. It copies the blocks in
-   * their compressed form, so the delegate pins none of them.
+   * their compressed form, so the delegate pins none of them. The log starts at the stable
+   * snapshot, so the lag of another node does not lengthen this.
    */
   public void restoreModules(Peer node, ByteBufAllocator allocator) {
     Map<Integer, Long> lastPositions = new HashMap<>();
@@ -151,8 +157,8 @@ public final class TakeoverLog {
     results = savedResults.load(lastPositions);
     retainSlotsOf(replica);
     Roster roster = state.state().createRoster(node);
-    modules.liveness().restoreSilences(results.silences(), roster);
-    SavedExecution execution = results.execution();
+    liveness.restoreSilences(results.silences(), roster);
+    SavedExecution execution = results.results().execution();
     List<Block> blocks = new ArrayList<>();
     blockPositions.forEach(
         (id, position) -> {
@@ -165,11 +171,9 @@ public final class TakeoverLog {
           }
         });
     blocks.sort(Comparator.comparingLong(block -> block.getId().sequence()));
-    modules.store().restore(roster, results.execution().lanePositions(), blocks);
-    modules.durability().restore(results.durability(), state.state());
-    modules
-        .delivery()
-        .restore(state, results.execution(), roster, blocks.stream().map(Block::getId).toList());
+    snapshots.setStableSnapshot(
+        new NodeSnapshot(stableState.load(lastPositions), stableResults.load(lastPositions)));
+    modules.restore(new NodeSnapshot(state, results.results()), roster, blocks);
     modules
         .log()
         .restore(replica, savedSlots.values().stream().map(SavedSlot::slot).toList(), roster);
