@@ -1,5 +1,6 @@
 package org.baton.cli;
 
+import java.util.stream.Stream;
 import java.io.PrintWriter;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -59,6 +60,11 @@ final class SimulateCommand implements Callable<Integer> {
   private boolean backlog;
 
   @Option(
+      names = "--gaps",
+      description = "Give the nodes logs so small that paused members read gaps from the history.")
+  private boolean gaps;
+
+  @Option(
       names = "--overload",
       description =
           "Give work a cost, draw bursts and slow hosts, and check goodput and delivery gaps during them. The defaults become 6..60 members, 1 to 10 per host.")
@@ -81,8 +87,8 @@ final class SimulateCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--overload and --archive exclude each other; most overload seeds have an archive");
     }
-    if (overload && backlog) {
-      throw new IllegalArgumentException("--overload and --backlog exclude each other");
+    if (Stream.of(overload, backlog, gaps).filter(it -> it).count() > 1) {
+      throw new IllegalArgumentException("--overload, --backlog and --gaps exclude each other");
     }
     if (overload) {
       seeds.limitThreadsToHeap(
@@ -103,7 +109,7 @@ final class SimulateCommand implements Callable<Integer> {
             seed -> runSeed(seed, memberCounts, hostSizes, seeds.getTraceOutput(output)),
             "bin/baton simulate"
                 + (archive ? " --archive" : "")
-                + (backlog ? " --backlog" : "")
+                + (backlog ? " --backlog" : "") + (gaps ? " --gaps" : "")
                 + (overload ? " --overload" : "")
                 + marketOpenCase.map(name -> " --market-open " + name).orElse("")
                 + members.map(text -> " --members " + text).orElse("")
@@ -135,6 +141,9 @@ final class SimulateCommand implements Callable<Integer> {
     if (backlog) {
       settings = settings.withBacklog();
     }
-    return RandomRun.run(seed, archive ? settings.withArchive(seed) : settings, traceOutput);
+    if (gaps) {
+ settings = settings.withGaps();
+ }
+ return RandomRun.run(seed, archive ? settings.withArchive(seed) : settings, traceOutput);
   }
 }

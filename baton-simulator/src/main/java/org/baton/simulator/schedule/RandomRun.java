@@ -1,5 +1,6 @@
 package org.baton.simulator.schedule;
 
+import org.baton.simulator.cluster.SimulatedMember;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class RandomRun {
   /** Odd seeds have one of these tails, so that a pause or a lost block makes a node skip ahead. */
   private static final List<Long> SMALL_TAIL_BYTES = List.of(0L, 0L, 64L << 10, 1L << 20);
+
+  private static final long SMALL_LOG_BYTES = 640 << 10;
 
   private RandomRun() {}
 
@@ -92,6 +95,12 @@ public final class RandomRun {
     cluster.print(Trace.SIMULATOR, settings);
     cluster.getTotals().add("profiles", settings.profile().name(), 1);
     World world = cluster.getWorld();
+    if (settings.hasSmallLogs()) {
+      world.setLogBytes(() -> SMALL_LOG_BYTES);
+      for (SimulatedMember member : cluster.getMembers()) {
+        world.findNode(member.getSelf().id()).ifPresent(it -> it.setLogCapacityBytes(SMALL_LOG_BYTES));
+      }
+    }
     NetworkConditions network = settings.network();
     world.setMaxTaskDelayNanos(settings.maxTaskDelayNanos());
     world.getNetwork().setConditions(network.withErrorRates(0, 0, 0));

@@ -22,6 +22,7 @@ import org.baton.simulator.platform.SeededRandom;
  * @param maxFaultMillis the longest duration of a fault
  * @param triggerRate the share of faults that wait for a milestone
  * @param protectsMajority no crash may leave the view without a running majority
+ * @param hasSmallLogs each node's log holds less than a second of the traffic
  */
 public record RunSettings(
     Profile profile,
@@ -35,7 +36,8 @@ public record RunSettings(
     double maxFaultMillis,
     double triggerRate,
     boolean protectsMajority,
-    Duration meanSwapInterval) {
+    Duration meanSwapInterval,
+ boolean hasSmallLogs) {
 
   private static final CountRange SMALL_GROUPS = new CountRange(3, 30);
 
@@ -90,7 +92,7 @@ public record RunSettings(
         isMild ? 1000 : random.nextLogUniform(isChurn ? 600 : 1000, isChurn ? 2000 : 8000),
         random.choose(List.of(0.1, 0.5, isChurn ? 0.5 : 0.9)),
         isMild || random.nextBoolean(0.95),
-        Duration.ofNanos(random.nextNanos(300, 5000)));
+        Duration.ofNanos(random.nextNanos(300, 5000)), false);
   }
 
   /** Adds an archive whose settings are drawn from {@code seed}. */
@@ -126,15 +128,24 @@ public record RunSettings(
                     FaultKind.SLOW_CONSUMER,
                     FaultKind.BLOCKED_CONSUMER,
                     FaultKind.BLOCKED_CONSUMER))
-            .toList());
+            .toList(), hasSmallLogs);
+  }
+
+  /** Adds pauses, and traffic that overruns a paused member, whose stream then has a gap. */
+  public RunSettings withGaps() {
+    return withLoad(
+        cluster,
+        new Workload.Settings(300, 1, workload.skew(), 8000, workload.replyRate(), 0),
+        Stream.concat(faultKinds.stream(), Stream.of(FaultKind.PAUSE, FaultKind.PAUSE, FaultKind.GROUP_PAUSE)).toList(),
+        true);
   }
 
   private RunSettings withCluster(ClusterSettings newCluster) {
-    return withLoad(newCluster, workload, faultKinds);
+    return withLoad(newCluster, workload, faultKinds, hasSmallLogs);
   }
 
   private RunSettings withLoad(
-      ClusterSettings newCluster, Workload.Settings newWorkload, List<FaultKind> newFaultKinds) {
+      ClusterSettings newCluster, Workload.Settings newWorkload, List<FaultKind> newFaultKinds, boolean smallLogs) {
     return new RunSettings(
         profile,
         newCluster,
@@ -146,8 +157,7 @@ public record RunSettings(
         meanFaultInterval,
         maxFaultMillis,
         triggerRate,
-        protectsMajority,
-        meanSwapInterval);
+        protectsMajority, meanSwapInterval, smallLogs);
   }
 
   private static ClusterSettings drawCluster(SeededRandom random, int memberCount, boolean isMild) {
