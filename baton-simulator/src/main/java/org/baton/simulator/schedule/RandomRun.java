@@ -25,7 +25,7 @@ public final class RandomRun {
   /** Odd seeds have one of these tails, so that a pause or a lost block makes a node skip ahead. */
   private static final List<Long> SMALL_TAIL_BYTES = List.of(0L, 0L, 64L << 10, 1L << 20);
 
-  private static final long SMALL_LOG_BYTES = 640 << 10;
+  private static final long SMALL_LOG_BYTES = 1536 << 10;
 
   private RandomRun() {}
 

@@ -135,7 +135,7 @@ public record RunSettings(
   public RunSettings withGaps() {
     return withLoad(
         cluster,
-        new Workload.Settings(300, 1, workload.skew(), 8000, workload.replyRate(), 0),
+        new Workload.Settings(400, 1, workload.skew(), 8000, workload.replyRate(), 0),
         Stream.concat(faultKinds.stream(), Stream.of(FaultKind.PAUSE, FaultKind.PAUSE, FaultKind.GROUP_PAUSE)).toList(),
         true);
   }
