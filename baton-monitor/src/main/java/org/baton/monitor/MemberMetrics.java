@@ -36,7 +36,8 @@ final class MemberMetrics {
       Map.of(
           "certificate_expiry_timestamp_seconds", "When the member's certificate expires.",
           "executed_slot", "The last executed slot of the log.",
-          "is_delegate", "1 if the member runs its node's protocol, and 0 on a follower.",
+          "history_memory_bytes", "The history that the member keeps for a memory-only group.",
+ "is_delegate", "1 if the member runs its node's protocol, and 0 on a follower.",
           "open_connections", "The open connections to other members.",
           "queued_bytes", "The bytes that wait for a socket.",
           "retained_bytes", "The block bytes in memory.",

@@ -91,6 +91,19 @@ final class SeedTest {
     assertThat(fetchedCount).isPositive();
   }
 
+  @ParameterizedTest(name = "archive {0}")
+  @ValueSource(booleans = {false, true})
+  void gapSeedsPassUntilTenStreamsHadAGap(boolean hasArchive) {
+    long gapCount = 0;
+    for (long seed = 1; gapCount < 10 && seed <= 100; seed++) {
+      RunSettings settings = RunSettings.draw(seed, 6).withMembersPerHost(3).withGaps();
+      Outcome outcome = RandomRun.run(seed, hasArchive ? settings.withArchive(seed) : settings, null);
+      assertThat(outcome.violations()).as("seed %d", seed).isEmpty();
+      gapCount += outcome.totals().get("protocol", "stream_gaps");
+    }
+    assertThat(gapCount).isGreaterThanOrEqualTo(10);
+  }
+
   /**
    * A change to the stack changes a seed's timing, so the seed may no longer reach its bug. If none
    * of {@code seeds} does, the first one's settings run with other timings until one reaches all
