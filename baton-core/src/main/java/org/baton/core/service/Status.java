@@ -9,10 +9,12 @@ import org.baton.spi.service.Round;
  * What a node tells each coordinator that probes it.
  *
  * @param stableSlot see {@link Group#getStableSlot}
+ * @param retentionBytes the setting of its delegate
  * @param writtenPosition the last block of the node's own lane
  * @param maxUndurableBytes see {@link NodeMembers#getMaxUndurableBytes}
  * @param multicastFailing the node's blocks or runs have lately moved by repair alone
  * @param orderingStallNanos how long the log has advanced without its oldest message
+ * @param startedInstallationIds those that run on it, and await their start in the group
  * @param suspectIds the nodes that its failure detector suspects
  * @param silenceNanos by node id, the silences that it observes and that no tolerated pause
  *     explains
@@ -28,12 +30,13 @@ public record Status(
     long durableSlot,
     long writtenPosition,
     long retainedBytes,
-    Retention retention,
+    long retentionBytes,
     long maxUndurableBytes,
     boolean runsCurrentModules,
     boolean multicastFailing,
     long orderingStallNanos,
     List<ModuleFault> moduleFaults,
+    List<Long> startedInstallationIds,
     List<Long> suspectIds,
     Map<Long, Long> silenceNanos,
     List<Long> reachedIds,
