@@ -25,3 +25,5 @@ Two smaller changes were rejected on paper:
 | Move a running member's backlog into its own memory, and drop it only at half of `retentionBytes` | The test would pass, but the same gap would open at 1 GiB. Every lagging member of a host would hold that much, where they now share one copy |
 
 **Test.** `FinalDeliveryTest`.
+
+**Since the log has a fixed size,** the copy is gone, and the backlog lasts until the log reuses its memory. See [gaps](../../decisions/gaps.md).

@@ -145,7 +145,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     roster = newRoster;
     delegateId = state.membership().findNodeOf(local.self().id()).orElseThrow().delegate().id();
     proxyClient.removeSources(it -> newRoster.findMember(it.id()) == null);
-    List<Peer> latest = HistorySources.listSources(state, newRoster, sources);
+    List<Peer> latest = HistorySources.listSources(state, local.self());
     if (!latest.equals(sources)) {
       sources = latest;
       readers.forEach(it -> it.setSources(sources));

@@ -1,60 +1,55 @@
 package org.baton.core.member.history;
 
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
-import org.baton.spi.Roster;
 
 /** Lists the members that may hold history, in the order in which this member asks them. */
 final class HistorySources {
   private HistorySources() {}
 
-  /** {@code previous} is the last result, because a former keeper still has its part. */
-  static List<Peer> listSources(GroupState state, Roster roster, List<Peer> previous) {
+  static List<Peer> listSources(GroupState state, Peer self) {
+    Membership membership = state.membership();
     Durability durability = state.durability().orElse(null);
-    Set<Long> currentIds;
-    Set<Peer> candidates = new LinkedHashSet<>();
-    if (durability == null) {
-      List<Long> keeperIds = MemoryHistory.listKeeperIds(state.membership());
-      currentIds =
-          keeperIds.stream().limit(MemoryHistory.LONG_KEEPER_COUNT).collect(Collectors.toSet());
-      List<Long> ids = new ArrayList<>(keeperIds);
-      previous.forEach(source -> ids.add(source.id()));
-      ids.stream().map(roster::findMember).filter(Objects::nonNull).forEach(candidates::add);
-    } else {
-      currentIds = durability.collectArchivingIds();
-      Set<String> formerAddresses =
-          durability.record().formerArchiveMembers().stream()
-              .map(Peer::address)
-              .collect(Collectors.toSet());
-      roster.getMembers().stream()
-          .filter(it -> currentIds.contains(it.id()) || formerAddresses.contains(it.address()))
-          .forEach(candidates::add);
-    }
-    Peer self = roster.getSelf();
-    Set<Peer> delegates =
-        state.membership().nodes().stream().map(Node::delegate).collect(Collectors.toSet());
+    Set<Long> currentIds =
+        durability == null ? MemoryHistory.selectLongKeeperIds(membership) : durability.collectArchivingIds();
+    Predicate<Peer> mayHoldAPart =
+        durability == null ? matchOtherKeepers(membership, currentIds) : matchFormerArchives(durability);
+    Set<Peer> delegates = membership.nodes().stream().map(Node::delegate).collect(Collectors.toSet());
     // A delegate's uploads would delay its node. The last criterion spreads the readers.
-    List<Peer> likelySources =
-        candidates.stream()
-            .sorted(
-                Comparator.comparing((Peer it) -> !currentIds.contains(it.id()))
-                    .thenComparing(it -> !it.host().equals(self.host()))
-                    .thenComparing(delegates::contains)
-                    .thenComparingLong(it -> it.id() ^ self.id()))
-            .toList();
-    // A member whose node has skipped does not know who was a keeper meanwhile.
-    return durability != null
-        ? likelySources
-        : Stream.concat(likelySources.stream(), roster.getMembers().stream()).distinct().toList();
+    return membership.listMembers().stream()
+        .filter(it -> currentIds.contains(it.id()) || mayHoldAPart.test(it))
+        .sorted(
+            Comparator.comparing((Peer it) -> !currentIds.contains(it.id()))
+                .thenComparing(it -> !it.host().equals(self.host()))
+                .thenComparing(delegates::contains)
+                .thenComparingLong(it -> it.id() ^ self.id()))
+        .toList();
+  }
+
+  private static Predicate<Peer> matchFormerArchives(Durability durability) {
+    Set<String> addresses =
+        durability.record().formerArchiveMembers().stream().map(Peer::address).collect(Collectors.toSet());
+    return member -> addresses.contains(member.address());
+  }
+
+  /** The nodes of the long keepers also have their predecessors, which a reader may never have seen. */
+  private static Predicate<Peer> matchOtherKeepers(Membership membership, Set<Long> longKeeperIds) {
+    Set<Long> ids = new HashSet<>();
+    for (Node node : membership.nodes()) {
+      ids.add(node.delegate().id());
+      if (longKeeperIds.stream().anyMatch(node::contains)) {
+        ids.addAll(node.listMemberIds());
+      }
+    }
+    return member -> ids.contains(member.id());
   }
 }

@@ -1,5 +1,8 @@
 package org.baton.core.member.history;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Comparator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -27,12 +30,11 @@ import org.jspecify.annotations.Nullable;
  * A member's part of the history of a memory-only group: the latest slots with their compressed
  * blocks, within {@code retentionBytes}. Thread-safe.
  *
- * <p>The delegate and the standby of every node are <b>keepers</b>, and further members if that
- * makes fewer than three. Three keepers keep minutes. The others keep only what covers a tolerated
+ * <p>Three <b>keepers</b> keep minutes. Every delegate and standby also keeps what covers a tolerated
  * pause of those three.
  */
 public final class MemoryHistory implements HistoryStore {
-  static final int LONG_KEEPER_COUNT = 3;
+  private static final int LONG_KEEPER_COUNT = 3;
 
   /** Covers the longest lag that the group tolerates, after the longest snapshot. */
   private static final long LONG_RETENTION_NANOS = SECONDS.toNanos(120);
@@ -54,7 +56,8 @@ public final class MemoryHistory implements HistoryStore {
   private final BooleanSupplier isDelegate;
   private final TreeMap<Long, KeptEntry> entriesBySlot = new TreeMap<>();
   private @Nullable GroupState state;
-  private int keeperIndex = -1;
+  private boolean keepsLong;
+ private boolean keepsShort;
   private long keptBytes;
   private long lastSlotNanos;
 
@@ -70,32 +73,24 @@ public final class MemoryHistory implements HistoryStore {
   }
 
   /**
-   * Lists the keepers, starting with those that keep minutes. Those are on distinct hosts if
-   * possible, and are standbys, whose copying delays no turn of their node.
+   * Selects the keepers of minutes, on distinct hosts if possible. A takeover does not change them.
+   * They are rarely delegates, whose copying would delay the turns of their node.
    */
-  static List<Long> listKeeperIds(Membership membership) {
-    Set<Long> ids = new LinkedHashSet<>();
+  static Set<Long> selectLongKeeperIds(Membership membership) {
     Set<String> hosts = new HashSet<>();
-    for (Node node : membership.nodes()) {
-      if (hosts.add(node.delegate().host())) {
-        ids.add(listCandidateIds(node).getFirst());
-      }
-    }
-    membership.nodes().forEach(node -> ids.add(listCandidateIds(node).getFirst()));
-    for (Node node : membership.nodes().stream().limit(LONG_KEEPER_COUNT).toList()) {
-      listCandidateIds(node).stream()
-          .takeWhile(_ -> ids.size() < LONG_KEEPER_COUNT)
-          .forEach(ids::add);
-    }
-    membership.nodes().forEach(node -> ids.add(node.delegate().id()));
-    return List.copyOf(ids);
+    List<Node> nodes = membership.nodes();
+    List<Node> firstNodes = nodes.stream().filter(it -> hosts.add(it.delegate().host())).toList();
+    return Stream.concat(
+            Stream.concat(firstNodes.stream(), nodes.stream()).flatMap(it -> streamCandidateIds(it).limit(1)),
+            nodes.stream().flatMap(MemoryHistory::streamCandidateIds))
+        .distinct()
+        .limit(LONG_KEEPER_COUNT)
+        .collect(Collectors.toSet());
   }
 
-  /** Lists the standby first, and the delegate last. */
-  private static List<Long> listCandidateIds(Node node) {
-    List<Long> ids = new ArrayList<>(node.listSuccessorIds(node.delegate().id()));
-    ids.add(node.delegate().id());
-    return ids;
+  /** The node's creator comes last, because it is the first delegate. */
+  private static Stream<Long> streamCandidateIds(Node node) {
+    return node.listMemberIds().stream().sorted(Comparator.comparing(id -> id == node.id()));
   }
 
   /** Takes each slot, and copies it if this member is a keeper. */
@@ -106,12 +101,14 @@ public final class MemoryHistory implements HistoryStore {
     }
     if (entry.state() != state) {
       state = entry.state();
-      keeperIndex = listKeeperIds(state.membership()).indexOf(local.self().id());
+      long selfId = local.self().id();
+      keepsLong = selectLongKeeperIds(state.membership()).contains(selfId);
+      keepsShort = state.membership().findNodeOf(selfId).filter(it -> it.isDelegateOrStandby(selfId)).isPresent();
     }
     long nowNanos = local.platform().nanoTime();
     trafficNanos += Math.clamp(nowNanos - lastSlotNanos, 0, MAX_SLOT_NANOS);
     lastSlotNanos = nowNanos;
-    if (keeperIndex >= 0 || isDelegate.getAsBoolean()) {
+    if (keepsLong || keepsShort || isDelegate.getAsBoolean()) {
       keepEntry(previous, entry);
     }
     while (!entriesBySlot.isEmpty()
@@ -140,7 +137,7 @@ public final class MemoryHistory implements HistoryStore {
       }
       return;
     }
-    boolean keepsLong = keeperIndex >= 0 && keeperIndex < LONG_KEEPER_COUNT;
+    
     long expiryNanos = trafficNanos + (keepsLong ? LONG_RETENTION_NANOS : SHORT_RETENTION_NANOS);
     entriesBySlot.put(
         entry.slot().getSlotIndex(),
