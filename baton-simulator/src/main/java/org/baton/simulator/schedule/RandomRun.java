@@ -8,11 +8,13 @@ import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
+import org.baton.core.block.SealedRun;
 import org.baton.simulator.cluster.AnswerPoller;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.PersistentFaultCheck;
 import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.Trace;
@@ -25,7 +27,11 @@ public final class RandomRun {
   /** Odd seeds have one of these tails, so that a pause or a lost block makes a node skip ahead. */
   private static final List<Long> SMALL_TAIL_BYTES = List.of(0L, 0L, 64L << 10, 1L << 20);
 
+
   private static final long SMALL_LOG_BYTES = 1536 << 10;
+
+ private static final int MIN_LOG_BYTES = 256 << 10;
+
 
   private RandomRun() {}
 
@@ -44,6 +50,10 @@ public final class RandomRun {
       long seed, RunSettings settings, @Nullable Consumer<String> traceOutput) {
     return new Simulation(seed, settings.cluster(), traceOutput)
         .run(
+            cluster -> {
+              drawLogSizes(cluster.getWorld(), seed, settings.workload());
+              cluster.startInitialMembers();
+            },
             cluster -> {
               if (seed % 2 != 0) {
                 cluster
@@ -89,6 +99,23 @@ public final class RandomRun {
             .getFirst()
             .swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module), jar)));
     runSchedule(cluster, settings, swaps);
+  }
+
+  /**
+   * In a third of the seeds, logs are so small that they wrap around, overrun members and hold up
+   * the senders. Like a real one, each takes many of the largest blocks.
+   */
+  private static void drawLogSizes(World world, long seed, Workload.Settings workload) {
+    var random = new SeededRandom(Long.reverse(seed));
+    if (workload.largeRate() == 0 && random.nextBoolean(0.4)) {
+      // A stall of seconds can fill a block, which has two runs at most.
+      double stalledBytes =
+          workload.burstsPerSecond() * workload.maxBurstLength() * workload.maxPayloadBytes();
+      double blockBytes =
+          Math.min(stalledBytes, 2.0 * (SealedRun.MAX_BYTES + workload.maxPayloadBytes()));
+      double minBytes = MIN_LOG_BYTES + 6 * blockBytes;
+      world.setLogBytes(() -> (long) random.nextLogUniform(minBytes, 1.5 * minBytes));
+    }
   }
 
   private static void runSchedule(Cluster cluster, RunSettings settings, SwapSchedule swaps) {
