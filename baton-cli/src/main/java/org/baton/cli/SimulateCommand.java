@@ -1,10 +1,10 @@
 package org.baton.cli;
 
-import java.util.stream.Stream;
 import java.io.PrintWriter;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.baton.simulator.CountRange;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.overload.MarketOpenCase;
@@ -109,7 +109,8 @@ final class SimulateCommand implements Callable<Integer> {
             seed -> runSeed(seed, memberCounts, hostSizes, seeds.getTraceOutput(output)),
             "bin/baton simulate"
                 + (archive ? " --archive" : "")
-                + (backlog ? " --backlog" : "") + (gaps ? " --gaps" : "")
+                + (backlog ? " --backlog" : "")
+                + (gaps ? " --gaps" : "")
                 + (overload ? " --overload" : "")
                 + marketOpenCase.map(name -> " --market-open " + name).orElse("")
                 + members.map(text -> " --members " + text).orElse("")
@@ -142,8 +143,8 @@ final class SimulateCommand implements Callable<Integer> {
       settings = settings.withBacklog();
     }
     if (gaps) {
- settings = settings.withGaps();
- }
- return RandomRun.run(seed, archive ? settings.withArchive(seed) : settings, traceOutput);
+      settings = settings.withGaps();
+    }
+    return RandomRun.run(seed, archive ? settings.withArchive(seed) : settings, traceOutput);
   }
 }

@@ -34,15 +34,24 @@ final class MemberMetrics {
   /** The entries of {@link MemberStatus#counters} that are not cumulative, with their help. */
   private static final Map<String, String> GAUGE_HELP =
       Map.of(
-          "certificate_expiry_timestamp_seconds", "When the member's certificate expires.",
-          "executed_slot", "The last executed slot of the log.",
-          "history_memory_bytes", "The history that the member keeps for a memory-only group.",
- "is_delegate", "1 if the member runs its node's protocol, and 0 on a follower.",
-          "open_connections", "The open connections to other members.",
-          "queued_bytes", "The bytes that wait for a socket.",
-          "retained_bytes", "The block bytes in memory.",
-          "swap_approvals", "The members that have passed the current swap phase.",
-          "swap_phase", "0 without a swap, 1 while modules are loaded, 2 during their trial.");
+          "certificate_expiry_timestamp_seconds",
+          "When the member's certificate expires.",
+          "executed_slot",
+          "The last executed slot of the log.",
+          "history_memory_bytes",
+          "The history that the member keeps for a memory-only group.",
+          "is_delegate",
+          "1 if the member runs its node's protocol, and 0 on a follower.",
+          "open_connections",
+          "The open connections to other members.",
+          "queued_bytes",
+          "The bytes that wait for a socket.",
+          "retained_bytes",
+          "The block bytes in memory.",
+          "swap_approvals",
+          "The members that have passed the current swap phase.",
+          "swap_phase",
+          "0 without a swap, 1 while modules are loaded, 2 during their trial.");
 
   private final List<MetricSnapshot> snapshots = new ArrayList<>();
   private final Labels groupLabels;

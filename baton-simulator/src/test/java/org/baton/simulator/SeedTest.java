@@ -97,7 +97,8 @@ final class SeedTest {
     long gapCount = 0;
     for (long seed = 1; gapCount < 10 && seed <= 100; seed++) {
       RunSettings settings = RunSettings.draw(seed, 6).withMembersPerHost(3).withGaps();
-      Outcome outcome = RandomRun.run(seed, hasArchive ? settings.withArchive(seed) : settings, null);
+      Outcome outcome =
+          RandomRun.run(seed, hasArchive ? settings.withArchive(seed) : settings, null);
       assertThat(outcome.violations()).as("seed %d", seed).isEmpty();
       gapCount += outcome.totals().get("protocol", "stream_gaps");
     }

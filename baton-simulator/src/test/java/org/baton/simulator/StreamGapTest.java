@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.listArchiving;
@@ -8,6 +7,7 @@ import static org.baton.simulator.RestartScripts.listOthers;
 import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -44,7 +44,11 @@ class StreamGapTest {
         archiveCount,
         cluster -> {
           SimulatedMember laggard = listPlainFollowers(cluster).getLast();
-          ModuleSpec module = laggard.getStatus().modules().stream().filter(it -> it.kind() == ModuleKind.TOTAL_ORDER).findAny().orElseThrow();
+          ModuleSpec module =
+              laggard.getStatus().modules().stream()
+                  .filter(it -> it.kind() == ModuleKind.TOTAL_ORDER)
+                  .findAny()
+                  .orElseThrow();
           for (int round = 0; round < 3; round++) {
             CompletableFuture<SwapRecord> swap =
                 laggard.swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module)));
@@ -62,7 +66,8 @@ class StreamGapTest {
 
           SimulatedMember other = Scripts.getLeader(cluster);
           assertThat(countGaps(laggard)).isGreaterThanOrEqualTo(3);
-          assertThat(laggard.getApplication().getSwaps()).isEqualTo(other.getApplication().getSwaps());
+          assertThat(laggard.getApplication().getSwaps())
+              .isEqualTo(other.getApplication().getSwaps());
           assertThat(laggard.getStatus().swaps()).isEqualTo(other.getStatus().swaps());
           assertThat(laggard.getStatus().view()).isEqualTo(other.getStatus().view());
         });
@@ -89,7 +94,7 @@ class StreamGapTest {
         0,
         cluster -> {
           SimulatedMember leaver = leaveAndPause(cluster, Duration.ofSeconds(14));
- cluster.runFor(Duration.ofSeconds(14));
+          cluster.runFor(Duration.ofSeconds(14));
 
           Termination termination = awaitTermination(cluster, leaver);
           assertThat(termination.cause()).isEqualTo(Termination.Cause.EVICTED);
@@ -104,20 +109,27 @@ class StreamGapTest {
         3,
         cluster -> {
           SimulatedMember laggard =
-              listArchiving(cluster).stream().filter(cluster.listDelegates()::contains).filter(it -> it != Scripts.getLeader(cluster)).findAny().orElseThrow();
+              listArchiving(cluster).stream()
+                  .filter(cluster.listDelegates()::contains)
+                  .filter(it -> it != Scripts.getLeader(cluster))
+                  .findAny()
+                  .orElseThrow();
           long snapshotCount = laggard.getStatus().counters().get("archive_snapshots");
           cluster.getFaults().pause(laggard, Duration.ofMillis(1500));
- awaitCondition(cluster, "a gap", () -> countGaps(laggard) == 1, TIMEOUT);
+          awaitCondition(cluster, "a gap", () -> countGaps(laggard) == 1, TIMEOUT);
           awaitCatchUp(cluster, laggard);
           awaitCondition(
               cluster,
-              () -> laggard.getStatus().counters().get("archive_snapshots") > snapshotCount
-                  && laggard.getStatus().archive().memberStates().stream().allMatch(it -> it.state() == ArchiveMember.State.SYNCED),
+              () ->
+                  laggard.getStatus().counters().get("archive_snapshots") > snapshotCount
+                      && laggard.getStatus().archive().memberStates().stream()
+                          .allMatch(it -> it.state() == ArchiveMember.State.SYNCED),
               TIMEOUT);
           assertThat(laggard.isArchiveMember()).isTrue();
 
           RestartScripts.restartWithoutFilesOf(
-              cluster, listArchiving(cluster).stream().filter(it -> it != laggard).findAny().orElseThrow());
+              cluster,
+              listArchiving(cluster).stream().filter(it -> it != laggard).findAny().orElseThrow());
         });
   }
 
@@ -143,10 +155,10 @@ class StreamGapTest {
     SimulatedMember leaver = listPlainFollowers(cluster).getLast();
     cluster.getWorkload().stop();
     cluster.runFor(PAUSE);
- cluster.getFaults().leave(leaver);
+    cluster.getFaults().leave(leaver);
     cluster.runFor(Duration.ofMillis(1));
     cluster.getFaults().pause(leaver, duration);
-    
+
     cluster.getWorkload().start(LOAD);
     awaitCondition(cluster, () -> Scripts.isRemoved(cluster, leaver), PAUSE);
     return leaver;
@@ -156,14 +168,15 @@ class StreamGapTest {
   private static List<SimulatedMember> listLongKeepers(Cluster cluster) {
     cluster.runFor(Duration.ofSeconds(4));
     return cluster.listActive().stream()
-        .sorted(
-            Comparator.comparing(it -> -it.getStatus().counters().get("history_memory_bytes")))
+        .sorted(Comparator.comparing(it -> -it.getStatus().counters().get("history_memory_bytes")))
         .limit(3)
         .toList();
   }
 
   private static List<SimulatedMember> listPlainFollowers(Cluster cluster) {
-    return listOthers(cluster, cluster.listDelegates()).stream().filter(it -> !it.isArchiveMember()).toList();
+    return listOthers(cluster, cluster.listDelegates()).stream()
+        .filter(it -> !it.isArchiveMember())
+        .toList();
   }
 
   private static long countGaps(SimulatedMember member) {
@@ -185,13 +198,18 @@ class StreamGapTest {
         ClusterSettings.of(3 * HOST_COUNT).withHostCount(HOST_COUNT).withBuffers(2 << 20, 12 << 20);
     Scripts.assertPasses(
         1,
-        archiveCount == 0 ? settings : settings.withArchive(new ClusterSettings.Archive(archiveCount, 64 << 20)),
+        archiveCount == 0
+            ? settings
+            : settings.withArchive(new ClusterSettings.Archive(archiveCount, 64 << 20)),
         cluster -> {
           if (archiveCount > 0) {
             RestartScripts.awaitFullArchive(cluster);
           }
           for (SimulatedMember member : cluster.getMembers()) {
-            cluster.getWorld().findNode(member.getSelf().id()).ifPresent(it -> it.setLogCapacityBytes(LOG_BYTES));
+            cluster
+                .getWorld()
+                .findNode(member.getSelf().id())
+                .ifPresent(it -> it.setLogCapacityBytes(LOG_BYTES));
           }
           cluster.runFor(Duration.ofMillis(300));
           cluster.getWorkload().start(LOAD);

@@ -1,6 +1,5 @@
 package org.baton.simulator.schedule;
 
-import org.baton.simulator.cluster.SimulatedMember;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -13,6 +12,7 @@ import org.baton.simulator.cluster.AnswerPoller;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.PersistentFaultCheck;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.NetworkConditions;
@@ -27,11 +27,9 @@ public final class RandomRun {
   /** Odd seeds have one of these tails, so that a pause or a lost block makes a node skip ahead. */
   private static final List<Long> SMALL_TAIL_BYTES = List.of(0L, 0L, 64L << 10, 1L << 20);
 
-
   private static final long SMALL_LOG_BYTES = 1536 << 10;
 
- private static final int MIN_LOG_BYTES = 256 << 10;
-
+  private static final int MIN_LOG_BYTES = 256 << 10;
 
   private RandomRun() {}
 
@@ -125,7 +123,9 @@ public final class RandomRun {
     if (settings.hasSmallLogs()) {
       world.setLogBytes(() -> SMALL_LOG_BYTES);
       for (SimulatedMember member : cluster.getMembers()) {
-        world.findNode(member.getSelf().id()).ifPresent(it -> it.setLogCapacityBytes(SMALL_LOG_BYTES));
+        world
+            .findNode(member.getSelf().id())
+            .ifPresent(it -> it.setLogCapacityBytes(SMALL_LOG_BYTES));
       }
     }
     NetworkConditions network = settings.network();

@@ -37,7 +37,7 @@ public record RunSettings(
     double triggerRate,
     boolean protectsMajority,
     Duration meanSwapInterval,
- boolean hasSmallLogs) {
+    boolean hasSmallLogs) {
 
   private static final CountRange SMALL_GROUPS = new CountRange(3, 30);
 
@@ -92,7 +92,8 @@ public record RunSettings(
         isMild ? 1000 : random.nextLogUniform(isChurn ? 600 : 1000, isChurn ? 2000 : 8000),
         random.choose(List.of(0.1, 0.5, isChurn ? 0.5 : 0.9)),
         isMild || random.nextBoolean(0.95),
-        Duration.ofNanos(random.nextNanos(300, 5000)), false);
+        Duration.ofNanos(random.nextNanos(300, 5000)),
+        false);
   }
 
   /** Adds an archive whose settings are drawn from {@code seed}. */
@@ -128,7 +129,8 @@ public record RunSettings(
                     FaultKind.SLOW_CONSUMER,
                     FaultKind.BLOCKED_CONSUMER,
                     FaultKind.BLOCKED_CONSUMER))
-            .toList(), hasSmallLogs);
+            .toList(),
+        hasSmallLogs);
   }
 
   /** Adds pauses, and traffic that overruns a paused member, whose stream then has a gap. */
@@ -136,7 +138,10 @@ public record RunSettings(
     return withLoad(
         cluster,
         new Workload.Settings(400, 1, workload.skew(), 8000, workload.replyRate(), 0),
-        Stream.concat(faultKinds.stream(), Stream.of(FaultKind.PAUSE, FaultKind.PAUSE, FaultKind.GROUP_PAUSE)).toList(),
+        Stream.concat(
+                faultKinds.stream(),
+                Stream.of(FaultKind.PAUSE, FaultKind.PAUSE, FaultKind.GROUP_PAUSE))
+            .toList(),
         true);
   }
 
@@ -145,7 +150,10 @@ public record RunSettings(
   }
 
   private RunSettings withLoad(
-      ClusterSettings newCluster, Workload.Settings newWorkload, List<FaultKind> newFaultKinds, boolean smallLogs) {
+      ClusterSettings newCluster,
+      Workload.Settings newWorkload,
+      List<FaultKind> newFaultKinds,
+      boolean smallLogs) {
     return new RunSettings(
         profile,
         newCluster,
@@ -157,7 +165,9 @@ public record RunSettings(
         meanFaultInterval,
         maxFaultMillis,
         triggerRate,
-        protectsMajority, meanSwapInterval, smallLogs);
+        protectsMajority,
+        meanSwapInterval,
+        smallLogs);
   }
 
   private static ClusterSettings drawCluster(SeededRandom random, int memberCount, boolean isMild) {

@@ -37,7 +37,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
 
   private final LocalMember local;
   private final OwnNode node;
-  
+
   private final MemoryHistory memoryHistory;
   private final FileTransfer<HistoryRequest> transfer;
 
@@ -64,7 +64,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
       Optional<HistoryRetention> retention,
       Consumer<Termination> terminator) {
     this.local = local;
-    
+
     this.memoryHistory = memoryHistory;
     clock = context.require(Clock.SERVICE);
     node = context.require(OwnNode.SERVICE);

@@ -20,10 +20,15 @@ final class HistorySources {
     Membership membership = state.membership();
     Durability durability = state.durability().orElse(null);
     Set<Long> currentIds =
-        durability == null ? MemoryHistory.selectLongKeeperIds(membership) : durability.collectArchivingIds();
+        durability == null
+            ? MemoryHistory.selectLongKeeperIds(membership)
+            : durability.collectArchivingIds();
     Predicate<Peer> mayHoldAPart =
-        durability == null ? matchOtherKeepers(membership, currentIds) : matchFormerArchives(durability);
-    Set<Peer> delegates = membership.nodes().stream().map(Node::delegate).collect(Collectors.toSet());
+        durability == null
+            ? matchOtherKeepers(membership, currentIds)
+            : matchFormerArchives(durability);
+    Set<Peer> delegates =
+        membership.nodes().stream().map(Node::delegate).collect(Collectors.toSet());
     // A delegate's uploads would delay its node. The last criterion spreads the readers.
     return membership.listMembers().stream()
         .filter(it -> currentIds.contains(it.id()) || mayHoldAPart.test(it))
@@ -37,11 +42,15 @@ final class HistorySources {
 
   private static Predicate<Peer> matchFormerArchives(Durability durability) {
     Set<String> addresses =
-        durability.record().formerArchiveMembers().stream().map(Peer::address).collect(Collectors.toSet());
+        durability.record().formerArchiveMembers().stream()
+            .map(Peer::address)
+            .collect(Collectors.toSet());
     return member -> addresses.contains(member.address());
   }
 
-  /** The nodes of the long keepers also have their predecessors, which a reader may never have seen. */
+  /**
+   * The nodes of the long keepers also have their predecessors, which a reader may never have seen.
+   */
   private static Predicate<Peer> matchOtherKeepers(Membership membership, Set<Long> longKeeperIds) {
     Set<Long> ids = new HashSet<>();
     for (Node node : membership.nodes()) {

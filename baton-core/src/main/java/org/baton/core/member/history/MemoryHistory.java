@@ -1,8 +1,5 @@
 package org.baton.core.member.history;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Comparator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -10,12 +7,14 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
@@ -30,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * A member's part of the history of a memory-only group: the latest slots with their compressed
  * blocks, within {@code retentionBytes}. Thread-safe.
  *
- * <p>Three <b>keepers</b> keep minutes. Every delegate and standby also keeps what covers a tolerated
- * pause of those three.
+ * <p>Three <b>keepers</b> keep minutes. Every delegate and standby also keeps what covers a
+ * tolerated pause of those three.
  */
 public final class MemoryHistory implements HistoryStore {
   private static final int LONG_KEEPER_COUNT = 3;
@@ -57,7 +56,7 @@ public final class MemoryHistory implements HistoryStore {
   private final TreeMap<Long, KeptEntry> entriesBySlot = new TreeMap<>();
   private @Nullable GroupState state;
   private boolean keepsLong;
- private boolean keepsShort;
+  private boolean keepsShort;
   private long keptBytes;
   private long lastSlotNanos;
 
@@ -81,7 +80,8 @@ public final class MemoryHistory implements HistoryStore {
     List<Node> nodes = membership.nodes();
     List<Node> firstNodes = nodes.stream().filter(it -> hosts.add(it.delegate().host())).toList();
     return Stream.concat(
-            Stream.concat(firstNodes.stream(), nodes.stream()).flatMap(it -> streamCandidateIds(it).limit(1)),
+            Stream.concat(firstNodes.stream(), nodes.stream())
+                .flatMap(it -> streamCandidateIds(it).limit(1)),
             nodes.stream().flatMap(MemoryHistory::streamCandidateIds))
         .distinct()
         .limit(LONG_KEEPER_COUNT)
@@ -103,7 +103,12 @@ public final class MemoryHistory implements HistoryStore {
       state = entry.state();
       long selfId = local.self().id();
       keepsLong = selectLongKeeperIds(state.membership()).contains(selfId);
-      keepsShort = state.membership().findNodeOf(selfId).filter(it -> it.isDelegateOrStandby(selfId)).isPresent();
+      keepsShort =
+          state
+              .membership()
+              .findNodeOf(selfId)
+              .filter(it -> it.isDelegateOrStandby(selfId))
+              .isPresent();
     }
     long nowNanos = local.platform().nanoTime();
     trafficNanos += Math.clamp(nowNanos - lastSlotNanos, 0, MAX_SLOT_NANOS);
@@ -137,7 +142,7 @@ public final class MemoryHistory implements HistoryStore {
       }
       return;
     }
-    
+
     long expiryNanos = trafficNanos + (keepsLong ? LONG_RETENTION_NANOS : SHORT_RETENTION_NANOS);
     entriesBySlot.put(
         entry.slot().getSlotIndex(),

@@ -44,7 +44,8 @@ class MemoryHistoryTest {
   private static final ByteBufAllocator ALLOCATOR = UnpooledByteBufAllocator.DEFAULT;
 
   private final MemoryHistory history =
-      new MemoryHistory(new LocalMember(SELF, CONFIG, false, createPlatform(), new Counters()), () -> true);
+      new MemoryHistory(
+          new LocalMember(SELF, CONFIG, false, createPlatform(), new Counters()), () -> true);
 
   @AfterEach
   void closeHistory() {
@@ -82,19 +83,34 @@ class MemoryHistoryTest {
     for (long slotIndex : slotIndexes) {
       long lastIndex = 10 * slotIndex;
       var run = new Block.RunHeader(SELF.id(), lastIndex - 9, 10, SLOT_BYTES, 0);
-      Block block = Block.assemble(new BlockId(1, slotIndex), List.of(run), Compression.NONE, ByteBuffer.allocate(SLOT_BYTES));
+      Block block =
+          Block.assemble(
+              new BlockId(1, slotIndex),
+              List.of(run),
+              Compression.NONE,
+              ByteBuffer.allocate(SLOT_BYTES));
       var slot =
-          new ExecutedSlot(slotIndex, lastIndex - 9, lastIndex, List.of(), List.of(new ExecutedSlot.DeliveredRun(SELF, block, 0)), List.of(), List.of(), false);
+          new ExecutedSlot(
+              slotIndex,
+              lastIndex - 9,
+              lastIndex,
+              List.of(),
+              List.of(new ExecutedSlot.DeliveredRun(SELF, block, 0)),
+              List.of(),
+              List.of(),
+              false);
       history.append(new ArchivePosition(slotIndex - 1, lastIndex - 10), new LogEntry(slot, STATE));
     }
   }
 
   private List<Long> readSlots(HistoryStart start, long lastSlot) throws IOException {
     var reply = new ByteArrayOutputStream();
-    var request = new HistoryRequest.Entries(new Generation(0, 0), start, lastSlot, Integer.MAX_VALUE);
+    var request =
+        new HistoryRequest.Entries(new Generation(0, 0), start, lastSlot, Integer.MAX_VALUE);
     List<HistoryEntry> entries = new ArrayList<>();
     if (history.exportEntries(request, new DataOutputStream(reply))) {
-      try (var batch = new EntryBatch(new ByteArrayInputStream(reply.toByteArray(), 1, reply.size()), start)) {
+      try (var batch =
+          new EntryBatch(new ByteArrayInputStream(reply.toByteArray(), 1, reply.size()), start)) {
         batch.readEntries(entries, ALLOCATOR, 0);
       }
     }
@@ -105,9 +121,12 @@ class MemoryHistoryTest {
   /** Returns a platform that has only a stopped clock and an allocator. */
   private static Platform createPlatform() {
     ClassLoader loader = Platform.class.getClassLoader();
-    Object network = Proxy.newProxyInstance(loader, new Class<?>[] {Network.class}, (_, _, _) -> ALLOCATOR);
+    Object network =
+        Proxy.newProxyInstance(loader, new Class<?>[] {Network.class}, (_, _, _) -> ALLOCATOR);
     return (Platform)
         Proxy.newProxyInstance(
-            loader, new Class<?>[] {Platform.class}, (_, method, _) -> method.getReturnType() == long.class ? 0L : network);
+            loader,
+            new Class<?>[] {Platform.class},
+            (_, method, _) -> method.getReturnType() == long.class ? 0L : network);
   }
 }
