@@ -16,6 +16,7 @@ import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.Statuses;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
 import org.baton.core.state.Removal;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
@@ -53,16 +54,20 @@ final class LearnerPolicy {
 
   /**
    * Each voter must have a snapshot to which a lagging node may skip. A new node has no earlier
-   * slot, so it first gives the others the time of a tolerated pause to reach its admission.
+   * slot, so it first gives the voters the time of a tolerated pause to reach its admission.
    */
   List<Long> selectPromotions(Membership membership, Set<Long> removedIds) {
+    List<Node> votingNodes =
+        membership.nodes().stream()
+            .filter(node -> !removedIds.containsAll(node.voterIds()))
+            .toList();
     return listReadyLearners(membership, removedIds).stream()
         .filter(
             learner ->
                 learner.nodeStatus().stableSlot()
                     <= (getReadyNanos(learner) > TIMING.getProbationNanos()
                         ? stableSlots.computeStableSlot(membership)
-                        : stableSlots.findMinExecutedSlot(membership, removedIds)))
+                        : stableSlots.findMinExecutedSlot(votingNodes)))
         .map(learner -> learner.report().memberId())
         .toList();
   }

@@ -12,6 +12,7 @@ import org.baton.core.service.Status;
 import org.baton.core.service.Statuses;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 
@@ -43,15 +44,14 @@ final class StableSlots {
             .mapToLong(member -> member.map(it -> it.report().consumedSlot()).orElse(0L))
             .sorted()
             .toArray();
-    long executedSlot = findMinExecutedSlot(membership, Set.of());
+    long executedSlot = findMinExecutedSlot(membership.nodes());
     return Math.max(
         log.getStableSlot(), Math.max(consumedSlots[consumedSlots.length / 2], executedSlot));
   }
 
-  /** Returns the last slot that all nodes have executed which remain without {@code removedIds}. */
-  long findMinExecutedSlot(Membership membership, Set<Long> removedIds) {
-    return membership.nodes().stream()
-        .filter(node -> !removedIds.containsAll(node.listMemberIds()))
+  /** Returns the last slot that all of {@code nodes} have executed. */
+  long findMinExecutedSlot(List<Node> nodes) {
+    return nodes.stream()
         .map(node -> statuses.findLastStatus(node.toPeer()))
         .mapToLong(status -> status.map(Status::executedSlot).orElse(0L))
         .min()
