@@ -12,6 +12,7 @@ import org.baton.simulator.cluster.AnswerPoller;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.PersistentFaultCheck;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.NetworkConditions;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class RandomRun {
   /** Odd seeds have one of these tails, so that a pause or a lost block makes a node skip ahead. */
   private static final List<Long> SMALL_TAIL_BYTES = List.of(0L, 0L, 64L << 10, 1L << 20);
+
+  private static final long SMALL_LOG_BYTES = 1536 << 10;
 
   private static final int MIN_LOG_BYTES = 256 << 10;
 
@@ -117,6 +120,14 @@ public final class RandomRun {
     cluster.print(Trace.SIMULATOR, settings);
     cluster.getTotals().add("profiles", settings.profile().name(), 1);
     World world = cluster.getWorld();
+    if (settings.hasSmallLogs()) {
+      world.setLogBytes(() -> SMALL_LOG_BYTES);
+      for (SimulatedMember member : cluster.getMembers()) {
+        world
+            .findNode(member.getSelf().id())
+            .ifPresent(it -> it.setLogCapacityBytes(SMALL_LOG_BYTES));
+      }
+    }
     NetworkConditions network = settings.network();
     world.setMaxTaskDelayNanos(settings.maxTaskDelayNanos());
     world.getNetwork().setConditions(network.withErrorRates(0, 0, 0));

@@ -37,7 +37,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
 
   private final LocalMember local;
   private final OwnNode node;
-  private final CatchUpPort backlog;
+
   private final MemoryHistory memoryHistory;
   private final FileTransfer<HistoryRequest> transfer;
 
@@ -64,7 +64,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
       Optional<HistoryRetention> retention,
       Consumer<Termination> terminator) {
     this.local = local;
-    this.backlog = backlog;
+
     this.memoryHistory = memoryHistory;
     clock = context.require(Clock.SERVICE);
     node = context.require(OwnNode.SERVICE);
@@ -145,7 +145,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     roster = newRoster;
     delegateId = state.membership().findNodeOf(local.self().id()).orElseThrow().delegate().id();
     proxyClient.removeSources(it -> newRoster.findMember(it.id()) == null);
-    List<Peer> latest = HistorySources.listSources(state, newRoster, sources);
+    List<Peer> latest = HistorySources.listSources(state, local.self());
     if (!latest.equals(sources)) {
       sources = latest;
       readers.forEach(it -> it.setSources(sources));
