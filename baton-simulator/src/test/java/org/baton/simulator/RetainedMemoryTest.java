@@ -283,12 +283,13 @@ class RetainedMemoryTest {
   }
 
   @Test
-  void laggingNodeIsEvictedBeforeTheHeapOfAnotherIsFull() {
+  void laggingNodeSkipsAheadBeforeTheHeapOfAnotherIsFull() {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(3),
         cluster -> {
-          cluster.getMembers().get(1).getProcess().setMaxHeapBytes(4 << 20);
+          cluster.forbidEvictions();
+          cluster.getMembers().forEach(it -> it.getProcess().setMaxHeapBytes(4 << 20));
           Peer laggard = cluster.getMembers().getLast().getSelf();
           cluster.getWorkload().start(Workload.Settings.steady(200));
           var network = cluster.getWorld().getNetwork();
@@ -301,7 +302,7 @@ class RetainedMemoryTest {
           cluster.runFor(Duration.ofSeconds(8));
           network.setInterceptor(it -> it);
 
-          assertThat(listDeparted(cluster)).containsExactly(laggard);
+          assertThat(cluster.sumCounter("node_skips")).isPositive();
         });
   }
 
