@@ -41,7 +41,8 @@ public record DurableView(
 
   /** Tells whether more than half of {@code members} are among {@code memberIds}. */
   public static boolean hasMajority(List<Peer> members, Set<Long> memberIds) {
-    return Quorums.isMajority(members.stream().filter(it -> memberIds.contains(it.id())).count(), members.size());
+    return Quorums.isMajority(
+        members.stream().filter(it -> memberIds.contains(it.id())).count(), members.size());
   }
 
   /**

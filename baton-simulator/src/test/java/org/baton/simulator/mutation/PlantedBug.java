@@ -10,7 +10,8 @@ enum PlantedBug {
       "node/log/VoteTally",
       "this.majority = Quorums.getMajoritySize(votes.length);",
       "this.majority = Math.max(votes.length / 2, 1);"),
-  MINORITY_ELECTS("node/log/PromiseTally", "promisedWeight + roster", "promisedWeight + 1 + roster"),
+  MINORITY_ELECTS(
+      "node/log/PromiseTally", "promisedWeight + roster", "promisedWeight + 1 + roster"),
   VOTE_AFTER_PROMISE("node/log/Election", "state.promise(prepare.round());", ""),
   VOTE_WITHOUT_BLOCKS("node/log/Replica", "held = log.getHeld();", "held = log.getLast();"),
   RECOVERY_IGNORES_HIGHEST_LOG(

@@ -1,6 +1,5 @@
 package org.baton.core.member.restart;
 
-import org.baton.core.state.Quorums;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
+import org.baton.core.state.Quorums;
 
 /**
  * How the data directories of a view's voters, or of its archive members, have answered.

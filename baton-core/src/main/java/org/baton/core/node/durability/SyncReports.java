@@ -1,6 +1,5 @@
 package org.baton.core.node.durability;
 
-import org.baton.core.state.Quorums;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Quorums;
 
 /**
  * The last ordered report of each archiving member. It counts time in checkpoints, so a stalled
@@ -179,7 +179,8 @@ final class SyncReports {
     // the stopped one. That needs disks which may have failed unnoticed since the last view, so a
     // majority must remain without the stopped member and one more.
     int requiredOfTwo = Quorums.isMajority(voterCount - 2, voterCount) ? 1 : 2;
-    int requiredCount = members.size() == 2 ? requiredOfTwo : Quorums.getMajoritySize(members.size());
+    int requiredCount =
+        members.size() == 2 ? requiredOfTwo : Quorums.getMajoritySize(members.size());
     return members.stream()
         .map(
             member -> {

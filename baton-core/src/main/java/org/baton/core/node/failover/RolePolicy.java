@@ -1,6 +1,5 @@
 package org.baton.core.node.failover;
 
-import org.baton.core.state.Quorums;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.baton.core.service.ResponseTimes;
 import org.baton.core.service.Statuses;
 import org.baton.core.state.Command;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Quorums;
 import org.baton.core.timing.Backoff;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;

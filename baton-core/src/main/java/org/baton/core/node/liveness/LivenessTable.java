@@ -1,6 +1,5 @@
 package org.baton.core.node.liveness;
 
-import org.baton.core.state.Quorums;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.node.liveness.Heartbeat.RunningMember;
+import org.baton.core.state.Quorums;
 import org.baton.core.timing.TimingConfig;
 
 /** Derives responsiveness, silences and the reachable majority from heartbeats. */

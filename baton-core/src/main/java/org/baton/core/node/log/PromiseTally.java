@@ -1,12 +1,12 @@
 package org.baton.core.node.log;
 
-import org.baton.core.state.Quorums;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.baton.api.Peer;
 import org.baton.core.slot.Position;
+import org.baton.core.state.Quorums;
 import org.baton.spi.Roster;
 
 /** The promises of one candidacy. */
@@ -23,7 +23,8 @@ final class PromiseTally {
   /** Counts the candidate too, which promises last. */
   boolean hasMajority(Roster roster) {
     int promisedWeight = promises.keySet().stream().mapToInt(roster::getWeight).sum();
-    return Quorums.isMajority(promisedWeight + roster.getWeight(roster.getSelf()), roster.getTotalWeight());
+    return Quorums.isMajority(
+        promisedWeight + roster.getWeight(roster.getSelf()), roster.getTotalWeight());
   }
 
   /** Prefers the candidate among equals, which is the last entry. */

@@ -1,6 +1,5 @@
 package org.baton.core.node.log;
 
-import org.baton.core.state.Quorums;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
 import org.baton.api.Peer;
+import org.baton.core.state.Quorums;
 import org.baton.spi.Roster;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.spi.service.Round;

@@ -1,6 +1,5 @@
 package org.baton.core.node.response;
 
-import org.baton.core.state.Quorums;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.baton.api.Peer;
+import org.baton.core.state.Quorums;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
 

@@ -1,6 +1,5 @@
 package org.baton.core.node.stream;
 
-import org.baton.core.state.Quorums;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -10,6 +9,7 @@ import org.baton.core.service.GroupLog;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.slot.Position;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Quorums;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
@@ -59,7 +59,8 @@ final class AcknowledgementCounter {
     votingFollowers = followers;
     delegateVoteCount = isDelegateVoter ? 1 : 0;
     int voterCount = followers.size() + delegateVoteCount;
-    batchCount = Math.min(voterCount - voterCount / 4, Quorums.getMajoritySize(membership.voters().size()));
+    batchCount =
+        Math.min(voterCount - voterCount / 4, Quorums.getMajoritySize(membership.voters().size()));
   }
 
   void addRequest(Position slot) {

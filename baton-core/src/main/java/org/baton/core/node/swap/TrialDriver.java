@@ -1,6 +1,5 @@
 package org.baton.core.node.swap;
 
-import org.baton.core.state.Quorums;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.nio.ByteBuffer;
@@ -12,6 +11,7 @@ import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.Leaves;
+import org.baton.core.state.Quorums;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;

@@ -1,6 +1,5 @@
 package org.baton.core.node.view;
 
-import org.baton.core.state.Quorums;
 import static org.baton.core.state.DurableView.hasMajority;
 
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
+import org.baton.core.state.Quorums;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 
@@ -150,7 +150,8 @@ final class ArchivePolicy {
   boolean hasSnapshotMajority(List<Long> nomineeIds) {
     Set<Long> completeIds = archives.listMemberIds(State.SYNCED::equals);
 
-    return Quorums.isMajority(nomineeIds.stream().filter(completeIds::contains).count(), nomineeIds.size());
+    return Quorums.isMajority(
+        nomineeIds.stream().filter(completeIds::contains).count(), nomineeIds.size());
   }
 
   /** Tells whether too few archive members sync, apart from those with {@code evictedIds}. */

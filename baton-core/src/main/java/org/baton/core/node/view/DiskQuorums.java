@@ -1,6 +1,5 @@
 package org.baton.core.node.view;
 
-import org.baton.core.state.Quorums;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -18,6 +17,7 @@ import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Quorums;
 import org.baton.spi.ModuleContext;
 
 /** Tells which majorities the members' disks can form, and fills them up with learners. */
