@@ -18,6 +18,8 @@ final class LoadTrace {
       List.of(
           "blocks_written",
           "blocks_repaired",
+          "blocks_duplicated",
+          "node_skips",
           "runs_resent",
           "log_repair_requests",
           "recoveries_opened");
