@@ -69,11 +69,9 @@ class SkipTest {
                   Scripts.getLeader(cluster)
                       .swap(
                           cluster.createSwap(SwapRequest.Mode.SWAP, List.of(getTimestampOrder()))));
-          for (int count = 0; count < 3; count++) {
-            cluster
-                .getFaults()
-                .pause(findDelegate(cluster, laggard), Duration.ofMillis(300 << count / 2));
-            cluster.runFor(Duration.ofMillis(1000));
+          for (int pauseMillis : List.of(300, 300, 600)) {
+ cluster.getFaults().pause(findDelegate(cluster, laggard), Duration.ofMillis(pauseMillis));
+ cluster.runFor(Duration.ofSeconds(1));
           }
           awaitCondition(cluster, joiner::isActive, TIMEOUT);
 

@@ -1,5 +1,6 @@
 package org.baton.core.node.log;
 
+import org.baton.core.slot.EpochStart;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
@@ -44,6 +45,17 @@ class ReplicaTest {
     assertThat(replica.getLog().getDecidedIndex()).isZero();
     replica.addVotes(laterRound, votes);
     assertThat(replica.getLog().getDecidedIndex()).isOne();
+  }
+
+  @Test
+  void skipKeepsThePromiseOfALaterRound() {
+    Round laterRound = new Round(1, 1, 0, 2);
+    replica.promise(laterRound);
+
+    replica.skipTo(new Position(ROUND, 5), EpochStart.found(VOTERS.getFirst(), List.of()), replica.getRoster());
+
+    assertThat(replica.getExecutedIndex()).isEqualTo(5);
+    assertThat(replica.getPromisedRound()).isEqualTo(laterRound);
   }
 
   private static <T> T createStub(Class<T> type, Supplier<Object> result) {

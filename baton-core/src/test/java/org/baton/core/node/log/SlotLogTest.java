@@ -82,6 +82,27 @@ class SlotLogTest {
     assertThat(chain.decision()).isEqualTo(new Position(FIRST, 2));
   }
 
+  @Test
+  void skipKeepsTheSlotsThatFollowItsTarget() {
+    merge(createChain(FIRST, FIRST, SECOND), 0);
+
+    log.skipTo(new Position(FIRST, 2));
+
+    assertThat(log.getDecided()).isEqualTo(new Position(FIRST, 2));
+    assertThat(log.getHeld()).isEqualTo(new Position(FIRST, 2));
+    assertThat(log.takeUnsavedSlots(true)).extracting(Slot::index).containsExactly(3L);
+  }
+
+  @Test
+  void skipDiscardsAConflictingChain() {
+    merge(createChain(FIRST, FIRST, FIRST), 0);
+
+    log.skipTo(new Position(SECOND, 2));
+
+    assertThat(log.getLast()).isEqualTo(new Position(SECOND, 2));
+    assertThat(log.find(3)).isNull();
+  }
+
   private List<Slot> merge(List<Slot> chain, long decidedIndex) {
     return log.merge(chain, chain.getLast().getPosition(), decidedIndex);
   }
