@@ -36,6 +36,9 @@ promise, or the slots after its target, violates `durability`. A third mutant, w
 
 `model/skip.pml` has retention, promotions and leaves, for up to five nodes (2 million states), and seven mutants that fail. It replaces `promotion.pml` and `leave.pml`.
 
+A diagnostic build released every durable slot, and skipped whenever a node was 3 ms behind: 1,624 skips in 100 seeds, and no wrong delivery. In one memory-only seed both survivors had skipped
+the same slot, and the group stopped, as `BUG_RELEASE_WHEN_DURABLE` predicts.
+
 ## What went wrong
 
 | Guess | What happened |

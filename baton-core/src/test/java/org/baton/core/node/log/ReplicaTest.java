@@ -1,5 +1,6 @@
 package org.baton.core.node.log;
 
+import org.baton.api.MemberConfig;
 import org.baton.core.slot.EpochStart;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,7 +53,7 @@ class ReplicaTest {
     Round laterRound = new Round(1, 1, 0, 2);
     replica.promise(laterRound);
 
-    replica.skipTo(new Position(ROUND, 5), EpochStart.found(VOTERS.getFirst(), List.of()), replica.getRoster());
+    replica.skipTo(new Position(ROUND, 5), EpochStart.found(VOTERS.getFirst(), MemberConfig.builder("group", "h:1").memoryOnly().disableSecurity().build().modules()), replica.getRoster());
 
     assertThat(replica.getExecutedIndex()).isEqualTo(5);
     assertThat(replica.getPromisedRound()).isEqualTo(laterRound);
