@@ -1,0 +1,63 @@
+# Founding is a one-time act
+
+## Problem
+
+[L26](../bugs/restart/L26-repeated-founder.md): a founder without seeds lost its disk, its supervisor repeated its command, and two groups accepted orders.
+[The seeds' consent](founding.md) cannot help a founder that has none, and the samples had none. An empty directory and a command line are the
+same on the first day and after a lost disk, so something else must differ.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A flag or setting, such as `--new-group` | Rejected. It stays in the unit file, so the supervisor repeats it |
+| Always demand another seed | Rejected. Port 0 and groups of one become impossible, and memory-only seeds forget: the model gives two groups (`BUG_SEEDS_AUTHORIZE_MEMORY_ONLY`) |
+| A request to the running, waiting member, as in `cockroach init` | Needs no file for a memory-only group, but needs an operator's credential, an admin message and a waiting state. Not built |
+| A step that writes the first view, as TigerBeetle's `format` does | The first snapshot needs the application, which the command does not have. A copy of that directory would be a founder for ever |
+| A file that the step writes and the next start deletes | Chosen. One mechanism serves both kinds of group: a memory-only founder names a directory for it |
+
+The file is consumed before anything else happens, not when the first view is on disk. With the later point, a founder that waits for its seeds
+could be backed up with its authorization. The price is a second authorization after a crash in the first milliseconds, or while a memory-only founder waits for its seeds.
+Invalid settings and a used port consume nothing. `BUG_KEEP_AUTHORIZATION` and `BUG_FOUND_WITHOUT_AUTHORIZATION` in `model/founding.pml` both give two groups.
+
+An unauthorized founder still asks its seeds, because the repeated command of a crashed founder must rejoin. It is refused after the promises and before any record,
+so it blocks no later founder. That is also the first moment at which it knows whether a seed is another member, or only another name for itself.
+
+The step refuses a directory with a history. So a program that calls it at every start fails at its first ordinary restart, long before it loses a disk.
+Nothing can stop the same mistake in a memory-only group, and a copy of the file is a second authorization. An expiry would narrow that, but would make the wall clock decide a safety rule.
+
+## A founder that is alone
+
+[L27](../bugs/restart/L27-founder-accepts-on-one-disk.md): it accepted messages on its only disk.
+
+| Option | Result |
+| --- | --- |
+| No first view until a second member is there | A send after `whenJoined` always works, and no view of one is stored. But `found`, `whenJoined().get()` and then `join` deadlocks, and so does every script that reads the founder's port from its first line. A founder that is stopped meanwhile needs a new authorization |
+| Hold the sends until a second member joins | A program of one member hangs without a result, against `no_deadlock`, and `leave` waits for those sends |
+| Refuse them | Chosen. It is what a group that had shrunk to one member already did, so `needsSecondCopy` becomes a constant: `archiveMembers` is not 1 |
+
+The refusal stays `NO_MAJORITY`. A new constant would break exhaustive switches and socket clients, whose reaction is the same: send again later. The log, `baton status`,
+`/readyz` and `baton send` name the missing second disk.
+
+A force used to allow one copy until a second member joined. That is the same loss one step later, so it is gone. To keep a way to run on one member, a forced restart applies that member's `archiveMembers`.
+
+## The reproduction scripts
+
+The scripts that showed these bugs were written for 0.3.0, and run on this release with these edits. All are model-written.
+
+| Where | Edit |
+| --- | --- |
+| New `founding_step.py` | `add_founding_step(command, scratch_directory)` runs `baton authorize-founding` before the first start of a `member --found` command, once for each directory, with the command's own launcher and prefix. It skips a founder with a data directory and a seed other than its `--bind`, and a release without the subcommand. A memory-only founder gets `--founding-directory` under the scratch directory |
+| Each `field_`, `operator_`, `restart_`, `socket_` and `swap_harness.py` | Imports it, and passes the daemon's command through it. Those with a sending client call `member.discard_refused` for each `Refused` |
+| Each Java gateway, and the one in `cluster_harness.py` | `Baton.found(` becomes `org.baton.runtime.BatonRuntime.foundTemporaryGroup(`, which founds as 0.3.0 did |
+| `run` | Exports `BATON_ALLOW_VOLATILE_DATA_DIRECTORY=true`, because full disks are tmpfs mounts, and `PROMTOOL` |
+| `seedless_founder_forms_second_group` (L26) | Runs the example's `--init` first. A repeated founder that exits passes only if it names `authorize-founding`, and the others still accept an order |
+| `founder_loses_only_copy` (L27) | If the lone founder accepts nothing for 15 s, it must have refused sends and logged "two disks". Three members must then accept, with equal ledgers |
+| `known_03_old_copy_restarts_alone` (L14) | Waits for the lone founder's view instead of its first acceptance |
+| `known_20_emptied_directory_blocks_restart` (L13) | A wait passes if the log names the force, and no restart has happened |
+| `python_send_before_refused_is_handled` (W18) | If the early send raises `UnhandledRefusalError`, it follows the handling of the events. The verdict is unchanged |
+| `stale_bookmark_skips_messages` (L7) | Finds the rebuilt archive by `*_000000002[m-]*.snapshot`, and the copied segment by its first index |
+| `stale_load_failure` (W3) | The group is memory-only, and 4 MiB are freed before each restart. No verdict unless each restarted member logs `cannot load release1` |
+| `full_disk_raises_no_alert` (W6) | Snapshots have 1 MiB of padding, and 512 KiB stay free |
+
+`joiner_reports_unsynced_index_as_durable` (W5) gave a verdict without an edit.
