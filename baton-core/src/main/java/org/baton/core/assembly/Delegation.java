@@ -12,7 +12,6 @@ import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.node.stream.NodeLog;
-import org.baton.core.node.stream.UnloadedBlocks;
 import org.baton.core.service.DelegatePort;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.stack.HandlerGuard;
@@ -60,7 +59,8 @@ final class Delegation {
   /** Deposes the holder of {@code expectedTerm}, unless that term has ended. */
   void takeOver(NodeMemory memory, Follower follower, long expectedTerm) {
     long startNanos = local.platform().nanoTime();
-    boolean isEligible = term == null && follower.fetchRecords();
+    boolean isEligible =
+        term == null && !port.backlog().isLeaveDeferred() && follower.fetchRecords();
     LogWriter writer = isEligible ? memory.tryTakeOver(expectedTerm) : null;
     if (writer == null) {
       return;
@@ -93,8 +93,8 @@ final class Delegation {
   }
 
   /** Returns 0 unless this member is the delegate. */
-  long getStableSlot() {
-    return findNode().map(NodeStack::getStableSlot).orElse(0L);
+  long getSettledEpoch() {
+    return findNode().map(NodeStack::getSettledEpoch).orElse(0L);
   }
 
   /** Runs one turn of the node side. Its frames and records leave only after its commit. */
@@ -120,21 +120,16 @@ final class Delegation {
       return;
     }
     current.node().flushFrames();
-    for (StreamRecord record : records) {
-      if (record instanceof StreamRecord.Executed executed) {
-        executed.slot().setLogPosition(log.getWriter().getEnd());
-        if (log.isEnabled()) {
-          current.follower().orElseThrow().attachPackedRuns(executed.slot());
-        }
-      }
-      consumer.accept(record, startNanos);
+    if (current.follower().isPresent()) {
+      current.follower().get().consumeOwnRecords(records, log.getWriter().getState(), startNanos);
+    } else {
+      records.forEach(record -> consumer.accept(record, startNanos));
     }
-    current
-        .follower()
-        .ifPresent(
-            it -> it.skipRecords(log.getWriter().getEnd(), log.getFloorPosition(), startNanos));
     if (current.node().isResignationDue()) {
       LOG.warn("{} resigns as the delegate, because a module has failed on it", local.self());
+      log.getWriter().resign();
+      endTerm(current);
+    } else if (log.isEnabled() && port.backlog().isLeaveDeferred()) {
       log.getWriter().resign();
       endTerm(current);
     }
@@ -143,7 +138,7 @@ final class Delegation {
   /** Only saves the work of a turn, whose commit would fail. */
   void endTermIfDeposed() {
     Term current = term;
-    if (current != null && current.log().isEnabled() && current.log().getWriter().isDeposed()) {
+    if (current != null && current.node().isDeposed()) {
       endTerm(current);
     }
   }
@@ -170,11 +165,7 @@ final class Delegation {
   }
 
   private NodeStack startTerm(NodeMemory memory, LogWriter writer, Optional<Follower> follower) {
-    UnloadedBlocks unloadedBlocks =
-        follower
-            .map(Follower::getUnloadedBlocks)
-            .orElseGet(() -> new UnloadedBlocks(local, memory));
-    NodeLog log = new NodeLog(memory, writer, unloadedBlocks, local.counters());
+    NodeLog log = new NodeLog(memory, writer, local.counters());
     var delegate =
         new DelegatePort(
             local.self().id(),

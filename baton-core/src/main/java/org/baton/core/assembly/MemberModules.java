@@ -42,7 +42,7 @@ record MemberModules(
     StateTransfer stateTransfer,
     JarLibrary library,
     ArchiveModule archive,
-    Optional<HistoryModule> history,
+    HistoryModule history,
     RestartModule restart,
     RemovalModule removal,
     GroupShutdown shutdown,
@@ -103,14 +103,20 @@ record MemberModules(
                     retention,
                     terminator,
                     port.sendQueue()::isFullyAccepted));
-    Optional<HistoryModule> history =
-        retention.map(
-            it ->
-                stack.install(
-                    FixedModule.HISTORY,
-                    context ->
-                        new HistoryModule(
-                            context, local, protocolExecutor, deliveryQueue.getBacklog(), it)));
+
+    HistoryModule history =
+        stack.install(
+            FixedModule.HISTORY,
+            context ->
+                new HistoryModule(
+                    context,
+                    local,
+                    protocolExecutor,
+                    deliveryQueue.getBacklog(),
+                    output.getMemoryHistory(),
+                    retention,
+                    terminator));
+
     RestartModule restart =
         stack.install(
             FixedModule.RESTART,
@@ -136,7 +142,7 @@ record MemberModules(
                     context,
                     local,
                     delegation::isDelegate,
-                    delegation::getStableSlot,
+                    delegation::getSettledEpoch,
                     restart::recordPoll));
     DiagnosticsModule diagnostics =
         stack.install(
@@ -170,7 +176,7 @@ record MemberModules(
     stateTransfer.close();
     library.close();
     archive.close();
-    history.ifPresent(HistoryModule::close);
+    history.close();
     restart.close();
   }
 

@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.timing.Crowding;
+import org.baton.core.timing.TimingConfig;
 
 /** The threads, time, network and storage of one member. */
 public interface Platform {
@@ -34,9 +35,22 @@ public interface Platform {
     return Crowding.NONE;
   }
 
+  /** Returns the time after which the loops of one turn of the protocol thread stop. */
+  default long getTurnBudgetNanos() {
+    return TimingConfig.DEFAULT.getTickIntervalNanos() / 2;
+  }
+
   /** Returns the limit of the JVM's heap. */
   default long getMaxHeapBytes() {
     return Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns the size of the stable blocks that a delegate retains for the repairs of other nodes.
+   */
+  default long getRepairTailBytes() {
+    // The limit of the heap is also the default limit of direct memory.
+    return Math.min(64 << 20, getMaxHeapBytes() / 8);
   }
 
   /** Tells whether this member is its node's delegate, whose threads other members wait for. */

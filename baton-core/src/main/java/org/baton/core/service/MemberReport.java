@@ -7,16 +7,16 @@ import java.util.Optional;
  *
  * @param consumedSlot the last slot that the application has consumed or skipped, or 0
  * @param releasedSlot the last slot whose blocks the member no longer needs. It reads those after
- *     {@code consumedSlot} from the archives
+ *     {@code consumedSlot} from the history
  * @param consumedIndex the last consumed message, even in the middle of a slot
  * @param snapshotDelayNanos the part of the application's lag that its snapshots explain
  * @param sendWaitNanos how long the member has had pending sends without an acceptance
  * @param demand the cost of its messages that are queued, or sent but not passed by the pace
  * @param isWaitingForCredit its next message waits for credit
- * @param backlog what it retains for its application
  * @param restored the application has its state: it founded the group or restored a snapshot
  * @param bufferedCount the messages after {@code consumedIndex} whose callback has returned, and
  *     which wait in the bounded buffer of an application in another process
+ * @param releaseLatencyNanos the time from a recent send until the pace had passed it, or 0
  */
 public record MemberReport(
     long memberId,
@@ -27,16 +27,16 @@ public record MemberReport(
     long sendWaitNanos,
     long demand,
     boolean isWaitingForCredit,
-    BacklogUsage backlog,
     boolean restored,
     Details details,
-    long bufferedCount) {
+    long bufferedCount,
+    long releaseLatencyNanos) {
   /**
    * The part that changes rarely. The node is told of each change at once.
    *
-   * @param settledEpoch on the leader's delegate, its epoch once the nodes that left before it have
-   *     terminated or fallen silent; otherwise 0
-   * @param entrySlot the slot that admitted the member
+   * @param settledEpoch on the leader's delegate, the lowest epoch of any node that has left and
+   *     still answers, or its own epoch; otherwise 0
+   * @param entryEpoch the epoch that admitted the member
    * @param isDrained the group is shutting down, all of the member's sends are accepted, and it
    *     needs no archive to deliver its backlog
    */
@@ -46,7 +46,7 @@ public record MemberReport(
       DiskStatus disk,
       Optional<SwapPreparation> swap,
       long settledEpoch,
-      long entrySlot,
+      long entryEpoch,
       boolean isDrained) {
     public static final Details INITIAL =
         new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0, false);

@@ -6,13 +6,12 @@ package org.baton.core.service;
  * @param consumedSlot {@code executedSlot}, if its application has consumed all durable slots
  * @param executedSlot the last slot that its node has executed
  * @param retainedBytes the size of the blocks that its node holds
- * @param retention that of its node
+ * @param retentionBytes how much its node can hold of the slots that are not durable
  */
 public record VoterProgress(
     long consumedSlot,
     long consumedIndex,
     long snapshotDelayNanos,
-    BacklogUsage backlog,
     long executedSlot,
     long retainedBytes,
-    Retention retention) {}
+    long retentionBytes) {}

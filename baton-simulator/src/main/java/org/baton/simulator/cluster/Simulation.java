@@ -24,6 +24,9 @@ public final class Simulation {
       List.of(
           "recoveries_opened",
           "takeovers",
+          "node_skips",
+          "node_log_overruns",
+          "node_memory_shortages",
           "ordering_deadlines_missed",
           "slots_relayed",
           "blocks_repaired",
@@ -34,6 +37,7 @@ public final class Simulation {
           "snapshot_donors_replaced",
           "archive_snapshots",
           "archive_failures",
+          "stream_gaps",
           "history_messages_fetched",
           "history_segments_copied");
 

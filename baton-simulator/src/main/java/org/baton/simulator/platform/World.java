@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.baton.core.memory.InProcessNode;
+import org.baton.core.memory.NodeRegion;
 import org.baton.core.stack.HandlerGuard;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,8 @@ public final class World {
   private volatile @Nullable HandlerGuard activeGuard;
   private @Nullable Function<SimulatedProcess, ProcessCosts> costFactory;
   private boolean hasRealChunks;
+  private long maxRepairTailBytes = Long.MAX_VALUE;
+  private LongSupplier logBytes = () -> NodeRegion.DEFAULT_LOG_BYTES;
   private long maxTaskDelayNanos = MICROSECONDS.toNanos(200);
 
   /** {@code traceOutput} receives the lines of the trace, or is null. */
@@ -59,6 +63,7 @@ public final class World {
             hasCosts() || hasRealChunks ? 1 << 20 : 16 << 10,
             hasCosts() ? interner::internBytes : null,
             events::getNanos);
+    node.setLogCapacityBytes(logBytes.getAsLong());
     nodesById.put(nodeId, node);
     return node;
   }
@@ -70,6 +75,11 @@ public final class World {
     hasRealChunks = true;
   }
 
+  /** Draws the size of the log of each node that is created from now on. */
+  public void setLogBytes(LongSupplier sizes) {
+    logBytes = sizes;
+  }
+
   /** Returns the memory of a node, unless it is private. */
   public Optional<InProcessNode> findNode(long nodeId) {
     return Optional.ofNullable(nodesById.get(nodeId));
@@ -77,6 +87,15 @@ public final class World {
 
   long getMaxTaskDelayNanos() {
     return maxTaskDelayNanos;
+  }
+
+  /** A node that lags by more than {@code byteCount} skips ahead. */
+  public void setMaxRepairTailBytes(long byteCount) {
+    maxRepairTailBytes = byteCount;
+  }
+
+  long getMaxRepairTailBytes() {
+    return maxRepairTailBytes;
   }
 
   /** Limits how long a thread takes to wake. Background tasks take up to 20 times as long. */

@@ -16,7 +16,6 @@ import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.block.BlockReader;
-import org.baton.core.member.history.EntryBatch;
 import org.baton.core.member.restart.ReplayPort;
 import org.baton.core.member.send.CallbackWaits;
 import org.baton.core.member.transfer.SnapshotDelay;
@@ -54,7 +53,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   private final Runnable stepTask = this::runNextStep;
   private final AtomicLong consumedIndex = new AtomicLong();
 
-  private final SlotBacklog backlog = new SlotBacklog(this::wakeIfIdle);
+  private final SlotBacklog backlog;
   private final List<SnapshotRequest> snapshotRequests = new ArrayList<>();
   private @Nullable Step restoreStep;
   private @Nullable Step finalStep;
@@ -79,6 +78,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
       SnapshotDelay snapshotDelay,
       Observer observer) {
     this.self = self;
+    this.backlog = new SlotBacklog(self, this::wakeIfIdle);
 
     this.application = application;
     this.executor = executor;
@@ -88,6 +88,14 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   synchronized void addSlots(List<ExecutedSlot> newSlots) {
     backlog.addSlots(newSlots);
+    if (restored) {
+      wakeIfIdle();
+    }
+  }
+
+  /** See {@link SlotBacklog#skipSlots}. */
+  synchronized void skipSlots(long lastSlot, long lastArchivedSlot) {
+    backlog.skipSlots(lastSlot, lastArchivedSlot);
     if (restored) {
       wakeIfIdle();
     }
@@ -112,7 +120,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   @Override
   public boolean isFarBehind() {
-    return backlog.needsArchives();
+    return backlog.isReadingHistory();
   }
 
   @Override
@@ -273,7 +281,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
     if (step == null && finalStep != null) {
       hasDroppedCallback =
           hasDroppedCallback
-              || (stopped && restored && (backlog.needsArchives() || backlog.takeSlot() != null));
+              || (stopped && restored && (backlog.takeSlot() != null || backlog.hasGap()));
       stopped = true;
       backlog.clear();
       step = finalStep;
@@ -305,11 +313,10 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
     if (slot != null) {
       return () -> consumeSlot(slot);
     }
-    if (!backlog.needsArchives()) {
+    if (!backlog.hasGap()) {
       snapshotDelay.reset();
     }
-    EntryBatch batch = backlog.peekBatch();
-    return batch == null ? null : () -> backlog.readFetchedSlot(batch);
+    return null;
   }
 
   private void consumeSlot(ExecutedSlot slot) {

@@ -1,25 +1,94 @@
 package org.baton.core.member.history;
 
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.baton.api.Peer;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Generation;
+import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
+import org.jspecify.annotations.Nullable;
 
-/** Fetches durable slots from whichever archives have them, in batches that suit the path. */
-final class HistoryReader {
-  static final int MAX_BATCH_BYTES = 8 << 20;
+/**
+ * Reads durable slots from whichever archives or keepers have them, in batches that suit the path.
+ * It reads ahead, so that background threads decompress several batches at once. The protocol
+ * thread uses it, for one read at a time.
+ */
+public final class HistoryReader {
+  static final int MAX_BATCH_BYTES = 4 << 20;
+
+  /** A batch takes at most about this many times its limit once it is decompressed. */
+  static final int MAX_EXPANSION = 4;
 
   private static final int MIN_BATCH_BYTES = 128 << 10;
+
+  /** A reader's and a backlog's batches then stay below {@code retentionBytes}. */
+  private static final int RETENTION_DIVISOR = 32;
+
+  /**
+   * One thread decompresses too little for a member that catches up with the main job's traffic.
+   */
+  private static final int MAX_READ_AHEAD_COUNT = 3;
+
+  /** A slower download is the bottleneck, and more than one batch ahead could waste the link. */
+  private static final long FAST_BATCH_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
   /** A batch is readable only once it is complete, and occupies its source until then. */
   private static final long TARGET_BATCH_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
+  private record Callbacks(
+      Consumer<List<HistoryEntry>> onFetched, Consumer<HistoryFailure> onFailure) {}
+
+  private static final class Batch {
+    final HistoryStart start;
+    final ArchivePosition end;
+
+    /** Null while they are being decompressed. */
+    @Nullable List<HistoryEntry> entries;
+
+    Batch(HistoryStart start, ArchivePosition end) {
+      this.start = start;
+      this.end = end;
+    }
+  }
+
   private final HistoryClient client;
+  private final EntryWorker worker;
+  private final ByteBufAllocator allocator;
+  private final int maxBatchBytes;
   private int batchBytes = MIN_BATCH_BYTES;
   private boolean wasEnlarged;
 
-  HistoryReader(HistoryClient client) {
+  private int readAheadCount = 1;
+
+  /** The consecutive batches that nobody has taken yet. */
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+
+  /** What follows {@link #batches}. Null ends the reading ahead. */
+  private @Nullable HistoryStart nextStart;
+
+  private Generation generation = new Generation(0, 0);
+  private long lastSlot;
+  private boolean isDownloading;
+  private @Nullable Callbacks callbacks;
+
+  HistoryReader(LocalMember local, HistoryClient client, EntryWorker worker) {
     this.client = client;
+    this.worker = worker;
+    allocator = local.platform().getNetwork().getAllocator();
+    maxBatchBytes =
+        Math.clamp(
+            local.config().retentionBytes() / RETENTION_DIVISOR, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+  }
+
+  void setSources(List<Peer> sources) {
+    client.setSources(sources);
   }
 
   void resetBatchSize() {
@@ -27,26 +96,105 @@ final class HistoryReader {
   }
 
   /**
-   * Fetches the next entries after {@code position}, up to the durable {@code lastSlot}. {@code
-   * onUnavailable} runs if no archive can supply the first of them now.
+   * Fetches the next entries from {@code start}, at most up to the durable {@code lastSlot}. One of
+   * the callbacks runs, possibly during this call. {@code onFetched} takes over at least one entry.
+   * They can end early, as where their source's part of the history does.
    */
-  void fetchEntries(
+  public void fetchEntries(
       Generation generation,
-      ArchivePosition position,
+      HistoryStart start,
       long lastSlot,
-      Consumer<EntryBatch> onFetched,
-      Runnable onUnavailable) {
+      Consumer<List<HistoryEntry>> onFetched,
+      Consumer<HistoryFailure> onFailure) {
+    if (!generation.equals(this.generation)
+        || lastSlot < this.lastSlot
+        || !start.equals(batches.isEmpty() ? nextStart : batches.element().start)) {
+      discardBatches();
+      nextStart = start;
+    }
+    this.generation = generation;
+    this.lastSlot = lastSlot;
+    callbacks = new Callbacks(onFetched, onFailure);
+    continueReading();
+  }
+
+  /** Frees what was read ahead. Not for use while a caller waits, except at the termination. */
+  public void discardBatches() {
+    for (Batch batch : batches) {
+      Optional.ofNullable(batch.entries).ifPresent(it -> it.forEach(HistoryEntry::release));
+    }
+    batches.clear();
+    nextStart = null;
+    isDownloading = false;
+    client.cancelRequest();
+  }
+
+  private void continueReading() {
+    Callbacks waiting = callbacks;
+    List<HistoryEntry> entries =
+        waiting == null || batches.isEmpty() ? null : batches.element().entries;
+    if (entries != null) {
+      callbacks = null;
+      ArchivePosition end = batches.remove().end;
+      if (entries.isEmpty() || end.isAfter(entries.getLast().position())) {
+        // The source's copy is damaged, or this member has run out of memory.
+        discardBatches();
+        client.selectNextSource();
+      }
+    }
+    if (!isDownloading
+        && nextStart != null
+        && batches.size() < readAheadCount
+        && (nextStart.afterSlot() < lastSlot || (callbacks != null && batches.isEmpty()))) {
+      downloadBatch(nextStart);
+    }
+    if (entries != null && entries.isEmpty()) {
+      requireNonNull(waiting).onFailure().accept(HistoryFailure.UNAVAILABLE);
+    } else if (entries != null) {
+      requireNonNull(waiting).onFetched().accept(entries);
+    }
+  }
+
+  private void downloadBatch(HistoryStart start) {
+    isDownloading = true;
     client.sendRequest(
-        new HistoryRequest.Entries(generation, position.slotIndex(), lastSlot, batchBytes),
-        (reply, durationNanos) -> {
-          EntryBatch batch = EntryBatch.open(reply, position);
-          adaptBatchSize(durationNanos, batch.getEnd().slotIndex() < lastSlot);
-          onFetched.accept(batch);
+        new HistoryRequest.Entries(generation, start, lastSlot, batchBytes),
+        (input, durationNanos) -> {
+          var reply = new EntryBatch(input, start);
+          isDownloading = false;
+          nextStart = HistoryStart.after(reply.getEnd());
+          adaptBatchSize(durationNanos, reply.getEnd().slotIndex() < lastSlot);
+          decodeBatch(new Batch(start, reply.getEnd()), reply);
+          continueReading();
         },
+        failure -> {
+          isDownloading = false;
+          nextStart = null;
+          Callbacks waiting = callbacks;
+          if (waiting != null && batches.isEmpty()) {
+            callbacks = null;
+            waiting.onFailure().accept(failure);
+          }
+        });
+  }
+
+  private void decodeBatch(Batch batch, EntryBatch reply) {
+    batches.add(batch);
+    List<HistoryEntry> entries = new ArrayList<>();
+    worker.run(
+        entries,
         () -> {
-          // A small batch needs no temporary file, on either side.
-          resetBatchSize();
-          onUnavailable.run();
+          try (reply) {
+            reply.readEntries(entries, allocator, (MAX_EXPANSION - 1L) * maxBatchBytes);
+          }
+        },
+        _ -> {
+          if (batches.contains(batch)) {
+            batch.entries = entries;
+            continueReading();
+          } else {
+            entries.forEach(HistoryEntry::release);
+          }
         });
   }
 
@@ -56,11 +204,13 @@ final class HistoryReader {
     if (durationNanos > TARGET_BATCH_NANOS) {
       batchBytes = Math.max(batchBytes / 2, MIN_BATCH_BYTES);
     } else if (isFull) {
-      batchBytes = Math.min(2 * batchBytes, MAX_BATCH_BYTES);
+      batchBytes = Math.min(2 * batchBytes, maxBatchBytes);
     }
     if (durationNanos > (wasEnlarged ? 2 : 1) * TARGET_BATCH_NANOS) {
       client.selectNextSource();
     }
+    readAheadCount =
+        durationNanos < FAST_BATCH_NANOS && batchBytes == maxBatchBytes ? MAX_READ_AHEAD_COUNT : 1;
     wasEnlarged = batchBytes > previousBytes;
   }
 }

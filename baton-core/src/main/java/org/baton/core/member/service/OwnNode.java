@@ -2,6 +2,7 @@ package org.baton.core.member.service;
 
 import java.util.Map;
 import org.baton.api.Termination;
+import org.baton.core.memory.NodeCache;
 import org.baton.core.service.NodeChoice;
 import org.baton.core.service.NodeRequest;
 import org.baton.core.service.StreamRecord;
@@ -45,6 +46,9 @@ public interface OwnNode {
   long getRevisionToMark();
 
   /** Called after the first epoch. */
+  NodeCache openCache();
+
+  /** Called after the first epoch. */
   DurabilityGate getDurabilityGate();
 
   /** The notifications. */
@@ -67,6 +71,12 @@ public interface OwnNode {
      * @param senderSequences see {@link StreamRecord.NextState}
      */
     default void onExecuted(LogEntry entry, Map<Long, Long> senderSequences) {}
+
+    /**
+     * The stream has omitted slots. The notifications of one slot without messages follow, which
+     * may skip epochs and states.
+     */
+    default void onSkipped() {}
 
     /** The gate of a member that archives has released the durable slots. */
     default void onDurable(boolean hasSnapshotTurn) {}

@@ -74,6 +74,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final CompressionPolicy runCompression;
   private final LaneAnnouncer announcer;
   private final BlockRepair repair;
+  private final RepairTail tail;
   private final TransitTracker transit;
   private final Links links;
   private final Timer retryTimer;
@@ -96,7 +97,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private long pushedCount;
   private long storedBytes;
   private long retainedBytes;
-  private long stableBytes;
+
   private long unorderedOwnBytes;
 
   /**
@@ -121,6 +122,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
             (source, cut) -> demand(cut, source.id()));
     this.announcer = new LaneAnnouncer(context, self.id(), announcements, writer.getPacer());
     this.repair = new BlockRepair(context, this::onRepairRequest, this::pollFrameInTransit);
+    this.tail =
+        new RepairTail(
+            () ->
+                Math.min(
+                    local.platform().getRepairTailBytes(), local.config().retentionBytes() / 8));
     this.transit = new TransitTracker(context, channel);
     this.links = context.require(Links.SERVICE);
     this.retryTimer = new Timer(context, this::retryRefusedBlocks);
@@ -264,9 +270,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   @Override
   public void markStable(BlockId id, long slotIndex) {
     Lane lane = requireNonNull(lanes.get(id.writerId()));
-    Block block = lane.removeBlock(id.sequence());
+    Lane.Entry entry = lane.removeEntry(id.sequence());
+    Block block = entry.block;
+    tail.addBlock(slotIndex, entry);
     stableBlocks.add(new StableBlock(slotIndex, block));
-    stableBytes += block.getByteCount();
+
     if (lane.isClosedAndEmpty()) {
       lanes.remove(id.writerId());
     }
@@ -276,7 +284,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public void releaseStableBlocks(long slotIndex) {
     while (!stableBlocks.isEmpty() && stableBlocks.element().slotIndex() <= slotIndex) {
       Block block = stableBlocks.remove().block();
-      stableBytes -= block.getByteCount();
+
       retainedBytes -= block.getByteCount();
       block.release();
     }
@@ -358,18 +366,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   @Override
   public Statistics getStatistics() {
-    long unstableBlockCount = 0;
-    for (Lane lane : lanes.values()) {
-      unstableBlockCount += lane.getBlockCount();
-    }
     return new Statistics(
-        writer.getWrittenPosition(),
-        receivedCount,
-        pushedCount,
-        storedBytes,
-        retainedBytes,
-        retainedBytes - stableBytes,
-        unstableBlockCount);
+        writer.getWrittenPosition(), receivedCount, pushedCount, storedBytes, retainedBytes);
   }
 
   @Override
@@ -391,11 +389,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     return transit.pollLinkStalled(writerPeer, sentNanos);
   }
 
-  /** Returns the shared size of the written blocks that are not ordered yet. */
-  public long getUnorderedOwnBytes() {
-    return unorderedOwnBytes;
-  }
-
   public void setBlockLog(BlockLog log) {
     blockLog = log;
   }
@@ -411,23 +404,38 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     return entry == null ? null : entry.block;
   }
 
-  /** Like {@link #findBlock}, but the block no longer depends on its record in the node's log. */
-  public @Nullable Block detachBlock(BlockId id) {
-    Lane.Entry entry = findEntry(id);
-    if (entry != null) {
-      entry.block = entry.block.copyIfView(allocator);
-    }
-    return findBlock(id);
+  public RepairTail getTail() {
+    return tail;
   }
 
-  /** Fills a new store with a predecessor's blocks, and continues this node's lane after them. */
+  /** Returns the blocks that are not stable. */
+  public List<BlockId> listBlockIds() {
+    return lanes.values().stream().flatMap(Lane::streamBlockIds).toList();
+  }
+
+  /** Adds {@code blocks} to the node's log, if it has space. The caller still owns them. */
+  public boolean tryLogBlocks(List<Block> blocks) {
+    return blockLog.tryAddBlocks(blocks);
+  }
+
+  /**
+   * Counts the blocks up to {@code lanePositions} as ordered, whether or not they have arrived.
+   * Then stores {@code blocks}, and continues this node's lane after them.
+   */
   public void restore(Roster roster, Map<Long, Long> lanePositions, List<Block> blocks) {
     enterEpoch(roster, lanePositions);
+    for (Peer voter : roster.getVoters()) {
+      var last = new BlockId(voter.id(), lanePositions.getOrDefault(voter.id(), 0L));
+      markOrdered(new Cut(List.of(last)));
+      watchGap(requireNonNull(lanes.get(voter.id())), 0);
+    }
     for (Block block : blocks) {
       // Every block of a former voter counts as ordered.
       Lane lane =
           lanes.computeIfAbsent(block.getId().writerId(), id -> new Lane(id, Long.MAX_VALUE));
-      if (lane.getWriterId() == self.id() && lane.isMissing(block.getId().sequence())) {
+      if (lane.find(block.getId().sequence()) != null) {
+        block.release();
+      } else if (lane.getWriterId() == self.id() && lane.isMissing(block.getId().sequence())) {
         onWritten(block);
       } else {
         store(lane, block);
@@ -446,6 +454,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public void close() {
     writer.close();
     releaseStableBlocks(Long.MAX_VALUE);
+    tail.restartAt(0);
     List.copyOf(lanes.values()).forEach(lane -> closeLane(lane, 0));
   }
 
@@ -540,7 +549,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   private void onRepairRequest(Peer source, BlockRepair.Request request) {
     for (long sequence : request.sequences()) {
-      Lane.Entry entry = findEntry(new BlockId(request.writerId(), sequence));
+      var id = new BlockId(request.writerId(), sequence);
+      Lane.Entry entry = findBlock(id) != null ? findEntry(id) : tail.findEntry(id);
       if (entry != null
           && !entry.copies.mayBeInTransit(
               source,

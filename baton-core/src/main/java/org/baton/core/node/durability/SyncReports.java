@@ -19,6 +19,7 @@ import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Quorums;
 
 /**
  * The last ordered report of each archiving member. It counts time in checkpoints, so a stalled
@@ -75,6 +76,7 @@ final class SyncReports {
 
   /** {@link #update} must follow. */
   void restore(SavedDurability.Reports saved) {
+    progressById.clear();
     for (SavedDurability.Report it : saved.reports()) {
       Progress progress = new Progress(it.report().memberId(), it.waitingSince());
       progress.report = it.report();
@@ -176,8 +178,9 @@ final class SyncReports {
     // Either of two archives has every durable slot, but delivery waits for a view that replaces
     // the stopped one. That needs disks which may have failed unnoticed since the last view, so a
     // majority must remain without the stopped member and one more.
-    int requiredOfTwo = 2 * (voterCount - 2) > voterCount ? 1 : 2;
-    int requiredCount = members.size() == 2 ? requiredOfTwo : members.size() / 2 + 1;
+    int requiredOfTwo = Quorums.isMajority(voterCount - 2, voterCount) ? 1 : 2;
+    int requiredCount =
+        members.size() == 2 ? requiredOfTwo : Quorums.getMajoritySize(members.size());
     return members.stream()
         .map(
             member -> {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
@@ -29,6 +28,7 @@ import org.baton.core.slot.Position;
 import org.baton.core.slot.RunSequence;
 import org.baton.core.slot.Slot;
 import org.baton.core.slot.SlotEvent;
+import org.baton.core.stack.TurnBudget;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
@@ -41,6 +41,8 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.BlockId;
 import org.baton.spi.service.Cut;
+import org.baton.spi.service.Round;
+import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -64,19 +66,17 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private final Lanes lanes;
   private final Events events;
   private final DeliveryFilter filter;
+  private final TurnBudget budget;
+  private final Timer executionTimer;
   private final Map<Long, Long> lanePositions = new HashMap<>();
   private final ArrayDeque<ResolvedBlock> resolvedBlocks = new ArrayDeque<>();
   private @Nullable Current current;
   private Optional<EpochStart.RestartNotice> restartNotice = Optional.empty();
-  private long entryEpoch;
+  private Round executedRound = Round.firstOf(0);
   private long executedSlot;
   private long stableSlot;
+  private long settledEpoch;
   private boolean isMemoryLimited;
-
-  /**
-   * The last slot that is in the node's stream, for which its blocks had to be in the node's log.
-   */
-  private long publishedSlot;
 
   /** The state that has removed this node. */
   private @Nullable GroupState finalState;
@@ -89,6 +89,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
     this.lanes = context.require(Lanes.SERVICE);
     this.events = context.getNotifier(Group.SERVICE);
     this.filter = new DeliveryFilter(id -> resolvedBlocks.add(new ResolvedBlock(executedSlot, id)));
+    this.budget = local.turnBudget();
+    this.executionTimer = new Timer(context, this::executeDecidedSlots);
     context.subscribe(GroupLog.SERVICE, this::executeDecidedSlots);
     context.provide(Group.SERVICE, this);
   }
@@ -98,7 +100,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     if (current == null) {
       executedSlot = start.slotIndex();
       stableSlot = executedSlot;
-      entryEpoch = start.state().getEpoch();
+      executedRound = start.slotRound();
       restartNotice = start.restartNotice();
       stream.publish(new StreamRecord.Entered(start));
       enterEpoch(start);
@@ -146,46 +148,49 @@ public final class DeliveryModule implements ProtocolModule, Group {
   }
 
   @Override
-  public long getEntryEpoch() {
-    return entryEpoch;
+  public long countExcessHeldBytes() {
+    return Math.max(filter.countHeldBytes() - MAX_HELD_BYTES_IN_SHORTAGE, 0);
   }
 
-  public long getPublishedSlot() {
-    return publishedSlot;
-  }
-
-  /** Called at the end of each turn. */
-  public void markPublished() {
-    publishedSlot = executedSlot;
+  /** Tells whether this node has entered the group, and has not executed its removal. */
+  public boolean isInGroup() {
+    return current != null && finalState == null;
   }
 
   public SavedState saveState() {
     Current saved = requireNonNull(current);
     return new SavedState(
-        entryEpoch,
-        saved.epochStart(),
-        saved.state(),
-        restartNotice,
-        Optional.ofNullable(finalState));
+        saved.epochStart(), saved.state(), restartNotice, Optional.ofNullable(finalState));
+  }
+
+  /** Returns the highest {@link Command.Checkpoint#settledEpoch}. */
+  public long getSettledEpoch() {
+    return settledEpoch;
   }
 
   public SavedExecution saveExecution() {
     List<Peer> voters = requireNonNull(current).state().membership().voters();
     return new SavedExecution(
-        executedSlot, stableSlot, new HashMap<>(lanePositions), filter.save(voters));
+        new Position(executedRound, executedSlot),
+        settledEpoch,
+        new HashMap<>(lanePositions),
+        filter.save(voters));
   }
 
   /**
-   * Continues after a predecessor's last executed slot, instead of {@link #enter}.
+   * Continues after a slot that a predecessor or another node has executed.
    *
-   * @param blockIds the blocks that the store has restored
+   * @param blockIds the blocks in the store that are not stable
    */
   public void restore(
       SavedState saved, SavedExecution execution, Roster roster, List<BlockId> blockIds) {
-    executedSlot = execution.executedSlot();
-    stableSlot = execution.stableSlot();
+    executedSlot = execution.position().index();
+    executedRound = execution.position().round();
+    settledEpoch = execution.settledEpoch();
+    resolvedBlocks.clear();
+    lanePositions.clear();
     lanePositions.putAll(execution.lanePositions());
-    entryEpoch = saved.entryEpoch();
+
     restartNotice = saved.restartNotice();
     finalState = saved.finalState().orElse(null);
     filter.restore(execution.filter(), saved.state().membership().voters(), lanes::getBlock);
@@ -197,41 +202,47 @@ public final class DeliveryModule implements ProtocolModule, Group {
         resolvedBlocks.add(new ResolvedBlock(executedSlot, id));
       }
     }
-    events.onEpoch(saved.epochStart());
+    boolean isSkip = current != null;
+    if (current == null || current.state().getEpoch() != saved.state().getEpoch()) {
+      events.onEpoch(saved.epochStart());
+    }
     publish(new Current(saved.epochStart(), saved.state(), roster));
+    if (isSkip) {
+      events.onSkipped();
+    }
     if (finalState != null) {
       // The predecessor has published the contents of the final slot.
-      long lastIndex = filter.getOrderedIndex();
-      events.onRemoved(
-          finalState,
-          new ExecutedSlot(
-              executedSlot,
-              lastIndex + 1,
-              lastIndex,
-              List.of(),
-              List.of(),
-              List.of(),
-              List.of(),
-              false));
+      skipToRemoval(finalState, execution);
     }
+  }
+
+  /** Executes no further slot, because {@code state} has removed this node. */
+  public void skipToRemoval(GroupState state, SavedExecution execution) {
+    finalState = state;
+    executedSlot = execution.position().index();
+    filter.setOrderedIndex(execution.filter().orderedIndex());
+    events.onRemoved(state, ExecutedSlot.createEmpty(executedSlot, filter.getOrderedIndex()));
   }
 
   private void executeDecidedSlots() {
 
-    while (finalState == null && current != null) {
+    while (finalState == null && current != null && !executionTimer.isScheduled()) {
       Slot slot = log.findExecutableSlot(executedSlot + 1).orElse(null);
       // The slots that follow the end of an epoch are void, even if they were decided.
       if (slot == null || slot.round().epoch() != current.state().getEpoch()) {
         break;
       }
       execute(slot, current);
+      if (budget.isExhausted() && log.findExecutableSlot(executedSlot + 1).isPresent()) {
+        executionTimer.schedule(0);
+      }
     }
-
-    releaseBlocks(stableSlot);
+    lanes.releaseStableBlocks(members.getReleasedSlot());
   }
 
   private void execute(Slot slot, Current before) {
     executedSlot = slot.index();
+    executedRound = slot.round();
     isMemoryLimited = slot.runs().isMemoryLimited();
     long firstIndex = filter.getOrderedIndex() + 1;
     boolean startsEpoch = slot.index() == before.epochStart().slotIndex() + 1;
@@ -317,7 +328,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private List<ExecutedSlot.DeliveredRun> orderRuns(RunSequence sequence) {
     Cut cut = sequence.cut();
     if (cut.lastBlocks().isEmpty()) {
-      if (sequence.isMemoryLimited() && filter.countHeldBytes() > MAX_HELD_BYTES_IN_SHORTAGE) {
+      if (sequence.isMemoryLimited() && countExcessHeldBytes() > 0) {
         filter.dropHeldRuns();
       }
       return List.of();
@@ -338,8 +349,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private List<SlotEvent> applyCommands(Slot slot, Current before) {
     for (Command command : slot.commands()) {
       if (command instanceof Command.Checkpoint checkpoint) {
-        stableSlot = Math.max(stableSlot, checkpoint.stableSlot());
-        log.discardBefore(stableSlot);
+
+        settledEpoch = Math.max(settledEpoch, checkpoint.settledEpoch());
         events.onCheckpoint(checkpoint);
       }
     }
@@ -424,21 +435,12 @@ public final class DeliveryModule implements ProtocolModule, Group {
     events.onState(next.state(), next.roster());
   }
 
-  /** Every node has executed the slots up to {@code slotIndex}. */
+  /** Only repairs need the slots up to {@code slotIndex}, which the node's stream must have. */
   public void releaseBlocks(long slotIndex) {
-    long lastSlot = Math.min(slotIndex, publishedSlot);
-    while (!resolvedBlocks.isEmpty() && resolvedBlocks.element().slotIndex() <= lastSlot) {
+    stableSlot = slotIndex;
+    while (!resolvedBlocks.isEmpty() && resolvedBlocks.element().slotIndex() <= slotIndex) {
       ResolvedBlock block = resolvedBlocks.remove();
       lanes.markStable(block.id(), block.slotIndex());
     }
-    lanes.releaseStableBlocks(members.getReleasedSlot());
-  }
-
-  /** Returns the retained blocks to which no future record of the node's stream refers. */
-  public Set<BlockId> collectPublishedBlockIds() {
-    return resolvedBlocks.stream()
-        .takeWhile(block -> block.slotIndex() <= publishedSlot)
-        .map(ResolvedBlock::id)
-        .collect(Collectors.toSet());
   }
 }

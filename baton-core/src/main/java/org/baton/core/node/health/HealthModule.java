@@ -34,7 +34,6 @@ public final class HealthModule implements ProtocolModule, Group.Events {
   private final SuspicionVerifier verifier;
   private final HealthInspector inspector;
   private final LinkChecker linkChecker;
-  private final LogSpaceMonitor logSpace;
   private @Nullable Roster roster;
   private Set<Long> voterIds = Set.of();
 
@@ -45,11 +44,10 @@ public final class HealthModule implements ProtocolModule, Group.Events {
     this.channel =
         new RelayedChannel<>(context, ChannelIds.HEALTH, HealthMessage.class, this::onMessage);
     this.statuses = new StatusTable(context);
-    this.reporter = new StatusReporter(context, channel);
+    this.reporter = new StatusReporter(context, channel, local.config().retentionBytes());
     this.verifier = new SuspicionVerifier(channel);
     this.inspector = new HealthInspector(context, local, statuses);
     this.linkChecker = new LinkChecker(context, reporter::forgetMulticastFailures);
-    this.logSpace = new LogSpaceMonitor(context);
     context.subscribe(Group.SERVICE, this);
   }
 
@@ -65,7 +63,6 @@ public final class HealthModule implements ProtocolModule, Group.Events {
       roster = newRoster;
       statuses.updateMembers(state.membership(), newRoster);
       verifier.clear();
-      logSpace.updateLimits(newRoster);
       linkChecker.updateRoster(newRoster);
       voterIds =
           isCoordinator(newRoster) ? DurableView.collectIds(state.membership().voters()) : Set.of();
@@ -76,7 +73,6 @@ public final class HealthModule implements ProtocolModule, Group.Events {
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     if (roster != null && isCoordinator(roster)) {
       inspector.recordThrottleCauses();
-      logSpace.updateLimits(roster);
     }
   }
 
@@ -88,7 +84,6 @@ public final class HealthModule implements ProtocolModule, Group.Events {
       case HealthMessage.Report(Status status) -> {
         // A candidate records them too, so that its first slot as the leader can evict.
         if (statuses.recordStatus(source, status) && isCoordinator(roster)) {
-          logSpace.recordStatus(source, status, roster);
           onStatus(source, status);
         }
       }
@@ -110,10 +105,9 @@ public final class HealthModule implements ProtocolModule, Group.Events {
                 statuses.findLastReport(report.memberId()).orElseThrow().getConsumedSlot(),
                 report.consumedIndex(),
                 report.snapshotDelayNanos(),
-                report.backlog(),
                 status.executedSlot(),
                 status.retainedBytes(),
-                status.retention()));
+                Math.min(status.retentionBytes(), status.maxUndurableBytes())));
       }
     }
     inspector.recordSuspicions(node, status);

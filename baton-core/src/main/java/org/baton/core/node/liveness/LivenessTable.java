@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.node.liveness.Heartbeat.RunningMember;
+import org.baton.core.state.Quorums;
 import org.baton.core.timing.TimingConfig;
 
 /** Derives responsiveness, silences and the reachable majority from heartbeats. */
@@ -28,11 +29,19 @@ final class LivenessTable {
   private TimingConfig timing = TimingConfig.DEFAULT;
   private Set<Long> voterIds = Set.of();
   private long majorityNanos = PeerState.NEVER;
+  private long partitionEndNanos = PeerState.NEVER;
+
+  /** The platform time minus the running time, and when a pause last increased that. */
+  private long pausedNanos;
+
+  private long pauseEndNanos;
 
   LivenessTable(Peer self, LongSupplier platformClock, LongSupplier runningClock) {
     this.platformClock = platformClock;
     this.runningClock = runningClock;
     this.startNanos = platformClock.getAsLong();
+    this.pausedNanos = startNanos;
+    this.pauseEndNanos = startNanos;
     this.own = new PeerState(self);
     states.put(self, own);
   }
@@ -56,6 +65,17 @@ final class LivenessTable {
     return majorityNanos;
   }
 
+  /** See {@link Heartbeat#followsPause}. */
+  boolean hasJustResumed() {
+    long lastPauseEndNanos = updatePauseEnd();
+    return platformClock.getAsLong() - lastPauseEndNanos < timing.getGracePeriodNanos();
+  }
+
+  /** See {@code PeerLiveness.isReconnecting}. */
+  boolean isReconnecting() {
+    return platformClock.getAsLong() - partitionEndNanos < timing.getMaxHealthySilenceNanos();
+  }
+
   /** Returns the state of {@code node}, which is blank if no heartbeat was exchanged with it. */
   PeerState getState(Peer node) {
     PeerState state = states.get(node);
@@ -76,7 +96,10 @@ final class LivenessTable {
   }
 
   boolean isOverdue(Peer node) {
-    return getState(node).isOverdue(runningClock.getAsLong(), timing);
+    PeerState state = getState(node);
+    return state.isDown()
+        || state.getUnansweredNanos(runningClock.getAsLong())
+            > timing.getGapTimeoutNanos(getMinRoundTripNanos());
   }
 
   boolean hasMajorityWithout(Set<Long> excludedIds) {
@@ -84,13 +107,23 @@ final class LivenessTable {
   }
 
   boolean hasMajorityWithoutSince(Set<Long> excludedIds, long sinceNanos) {
-    int responsiveCount = 0;
+    return hasMajority(this::isResponsive, excludedIds, sinceNanos);
+  }
+
+  private boolean isCutOff(PeerState state) {
+    return state.getUnansweredNanos(runningClock.getAsLong())
+        > timing.getGracePeriodNanos() + getMinRoundTripNanos();
+  }
+
+  private boolean hasMajority(
+      Predicate<PeerState> isCounted, Set<Long> excludedIds, long sinceNanos) {
+    int reachedCount = 0;
     for (PeerState state : states.values()) {
-      if (isResponsive(state)) {
-        responsiveCount += countVoters(state, excludedIds, sinceNanos);
+      if (isCounted.test(state)) {
+        reachedCount += countVoters(state, excludedIds, sinceNanos);
       }
     }
-    return isMajority(responsiveCount, excludedIds);
+    return isMajority(reachedCount, excludedIds);
   }
 
   Map<Long, Long> collectSilences() {
@@ -126,7 +159,8 @@ final class LivenessTable {
 
   /** This node answers its own probes at once. */
   void recordOwnAnswer(long probeNanos, List<RunningMember> runningMembers) {
-    own.recordAnswer(probeNanos, runningMembers, probeNanos, runningClock.getAsLong(), timing);
+    own.recordAnswer(
+        probeNanos, runningMembers, probeNanos, runningClock.getAsLong(), updatePauseEnd(), timing);
   }
 
   void recordDown(Peer node) {
@@ -140,8 +174,19 @@ final class LivenessTable {
     long echoNanos = heartbeat.echoNanos().orElse(PeerState.NEVER);
     // Any other echo is that of an earlier delegate's heartbeat.
     if (echoNanos >= startNanos && echoNanos <= nowNanos) {
+      if (echoNanos > state.getAnsweredProbeNanos()
+          && !heartbeat.followsPause()
+          && isCutOff(state)
+          && !hasMajority(it -> !isCutOff(it), Set.of(), Long.MIN_VALUE)) {
+        partitionEndNanos = nowNanos;
+      }
       state.recordAnswer(
-          echoNanos, heartbeat.members(), nowNanos, runningClock.getAsLong(), timing);
+          echoNanos,
+          heartbeat.members(),
+          nowNanos,
+          runningClock.getAsLong(),
+          updatePauseEnd(),
+          timing);
       // The heartbeat was sent after echoNanos, however long it has waited in a socket since.
       if (heartbeat.majorityAgeNanos() < timing.getMajorityLeaseNanos()) {
         advanceMajority(echoNanos - Math.max(heartbeat.majorityAgeNanos(), 0));
@@ -189,9 +234,19 @@ final class LivenessTable {
     return true;
   }
 
+  private long updatePauseEnd() {
+    long nowNanos = platformClock.getAsLong();
+    long previousNanos = pausedNanos;
+    pausedNanos = nowNanos - runningClock.getAsLong();
+    if (pausedNanos - previousNanos > timing.getHeartbeatIntervalNanos()) {
+      pauseEndNanos = nowNanos;
+    }
+    return pauseEndNanos;
+  }
+
   private boolean isMajority(int voterCount, Set<Long> excludedIds) {
-    return 2L * voterCount
-        > voterIds.size() - excludedIds.stream().filter(voterIds::contains).count();
+    long excludedCount = excludedIds.stream().filter(voterIds::contains).count();
+    return Quorums.isMajority(voterCount, voterIds.size() - (int) excludedCount);
   }
 
   private int countVoters(PeerState state, Set<Long> excludedIds, long sinceNanos) {

@@ -11,6 +11,7 @@ import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.Leaves;
+import org.baton.core.state.Quorums;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -79,7 +80,7 @@ interface TrialDriver extends ProtocolModule {
           senderIds.add(block.getSenderId(runIndex));
         }
       }
-      return 2 * senderIds.size() > roster.getCoordinators().size();
+      return Quorums.isMajority(senderIds.size(), roster.getCoordinators().size());
     }
 
     private void sendProbe() {

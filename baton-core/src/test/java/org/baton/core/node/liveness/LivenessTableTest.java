@@ -24,6 +24,7 @@ class LivenessTableTest {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long UNKNOWN_AGE_NANOS = TimingConfig.DEFAULT.getMajorityLeaseNanos();
 
+  private boolean followsPause;
   private long nowNanos = SECONDS.toNanos(10);
   private final LivenessTable table =
       new LivenessTable(NODES.getFirst(), () -> nowNanos, () -> nowNanos);
@@ -53,6 +54,30 @@ class LivenessTableTest {
     runProbeRounds(1, 2);
 
     assertThat(getSubjectSilenceNanos()).isEqualTo(expectedIntervalCount * INTERVAL_NANOS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false, true", "1, true, false", "2, false, false"})
+  void reconnectsOnlyAfterTheNetworkHasKeptAMajorityFromAnswering(
+      int answerCount, boolean wasPaused, boolean isExpected) {
+    runProbeRounds(1, 4);
+    runProbeRounds(10, answerCount);
+    followsPause = wasPaused;
+    runProbeRounds(15, 3);
+    assertThat(table.isReconnecting()).isEqualTo(isExpected);
+
+    runProbeRounds(1, 3);
+    assertThat(table.isReconnecting()).isFalse();
+  }
+
+  @Test
+  void reconnectsAlthoughAnotherNodeHasReachedAMajorityFirst() {
+    runProbeRounds(1, 4);
+    runProbeRounds(10, 1);
+    recordHeartbeat(NODES.get(1), nowNanos, 0);
+    runProbeRounds(1, 3);
+
+    assertThat(table.isReconnecting()).isTrue();
   }
 
   @Test
@@ -138,7 +163,8 @@ class LivenessTableTest {
             Optional.of(echoNanos),
             majorityAgeNanos,
             0,
-            List.of(new RunningMember(source.id(), 0))));
+            List.of(new RunningMember(source.id(), 0)),
+            followsPause));
   }
 
   private long getSubjectSilenceNanos() {
