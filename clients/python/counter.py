@@ -4,6 +4,7 @@ Usage: counter.py SOCKET GROUP NUMBER
 """
 
 import sys
+import time
 
 from baton_client import Member, Message, Refused, Restore, SnapshotRequest, Terminated, View
 
@@ -17,12 +18,14 @@ with Member(path, group) as member:
                 total = int(snapshot)
             case SnapshotRequest(request_id):
                 member.send_snapshot(request_id, b"%d" % total)
-            # A founder refuses sends until a second member has a copy.
-            case View(members=[_, _, *_]) if member.has_joined and not has_sent:
+            case View() if member.has_joined and not has_sent:
                 member.send_message(b"%d" % number)
                 has_sent = True
             case Message(payload=payload):
                 total += int(payload)
                 print("sum", total, flush=True)
+            case Refused(reason="NO_MAJORITY"):  # Also while a founder is alone.
+                time.sleep(0.1)
+                member.send_message(b"%d" % number)
             case Refused() | Terminated():
                 print(event)

@@ -68,6 +68,17 @@ final class SingleHostViewTest {
         });
   }
 
+  @Test
+  void groupThatStoppedHostByHostRestartsWithoutAForce() {
+    runScript(
+        TWO_HOSTS,
+        cluster -> {
+          shrinkToFirstHost(cluster).forEach(member -> SoleVoterTest.leave(cluster, member));
+
+          RestartScripts.restartAll(cluster);
+        });
+  }
+
   private static List<SimulatedMember> shrinkToFirstHost(Cluster cluster) {
     SoleVoterTest.leave(cluster, cluster.getMembers().get(1));
     cluster.runFor(Duration.ofSeconds(1));

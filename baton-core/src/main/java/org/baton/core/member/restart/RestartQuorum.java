@@ -149,8 +149,12 @@ record RestartQuorum(
     return table
         .getRecord()
         .findSingleHost()
+        .filter(
+            host ->
+                table.listMembers(hasAnswered.and(it -> it.recorded().isPresent())).stream()
+                    .allMatch(it -> it.host().equals(host)))
         .map(
-            "the last view was entirely on the host %s, whose directories equal old copies from before members of other hosts joined; start any such member, and force the restart if this message remains. A group that never leaves one machine avoids this with the host 'localhost'"
+            "the last view was entirely on the host %s, whose directories equal old copies from before members of other hosts joined; start a former member of another host with its directory, or force the restart. A group that never leaves one machine avoids this with the host 'localhost'"
                 ::formatted);
   }
 
