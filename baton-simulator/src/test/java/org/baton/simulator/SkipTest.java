@@ -70,8 +70,10 @@ class SkipTest {
                       .swap(
                           cluster.createSwap(SwapRequest.Mode.SWAP, List.of(getTimestampOrder()))));
           for (int pauseMillis : List.of(300, 300, 600)) {
- cluster.getFaults().pause(findDelegate(cluster, laggard), Duration.ofMillis(pauseMillis));
- cluster.runFor(Duration.ofSeconds(1));
+            cluster
+                .getFaults()
+                .pause(findDelegate(cluster, laggard), Duration.ofMillis(pauseMillis));
+            cluster.runFor(Duration.ofSeconds(1));
           }
           awaitCondition(cluster, joiner::isActive, TIMEOUT);
 

@@ -1,16 +1,16 @@
 package org.baton.core.node.log;
 
-import org.baton.api.MemberConfig;
-import org.baton.core.slot.EpochStart;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
 import org.baton.core.service.Lanes;
+import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.Position;
 import org.baton.core.slot.RunSequence;
 import org.baton.spi.Roster;
@@ -53,7 +53,12 @@ class ReplicaTest {
     Round laterRound = new Round(1, 1, 0, 2);
     replica.promise(laterRound);
 
-    replica.skipTo(new Position(ROUND, 5), EpochStart.found(VOTERS.getFirst(), MemberConfig.builder("group", "h:1").memoryOnly().disableSecurity().build().modules()), replica.getRoster());
+    replica.skipTo(
+        new Position(ROUND, 5),
+        EpochStart.found(
+            VOTERS.getFirst(),
+            MemberConfig.builder("group", "h:1").memoryOnly().disableSecurity().build().modules()),
+        replica.getRoster());
 
     assertThat(replica.getExecutedIndex()).isEqualTo(5);
     assertThat(replica.getPromisedRound()).isEqualTo(laterRound);
