@@ -1,5 +1,7 @@
 package org.baton.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.time.Duration;
 import java.util.List;
 import org.baton.api.Member;
@@ -14,10 +16,8 @@ class SoleHolderRepairTest {
   private static final NetworkConditions FAST_NETWORK =
       new NetworkConditions(50_000, 0, 2_000_000_000, 0, 0, 0, false);
 
-  @Test
-  void laggingNodesCompleteTheMajorityAtTheRateOfTheirLink() {
-    SharedMemoryScripts.assertPasses(
-        1,
+  /** In some seeds, the holder is no neighbor of the lagging nodes. */
+ @ParameterizedTest @ValueSource(ints={1,2,3,4,5,6}) void laggingNodesCompleteTheMajorityAtTheRateOfTheirLink(int seed) { SharedMemoryScripts.assertPasses( seed,
         ClusterSettings.of(42).withHostCount(HOST_COUNT),
         cluster -> {
           cluster.runFor(Duration.ofMillis(1060));
