@@ -53,5 +53,6 @@ the same slot, and the group stopped, as `BUG_RELEASE_WHEN_DURABLE` predicts.
 
 - The survivor without a gap is guaranteed for one minority of crashes. If the group evicts them, and a minority of the smaller view crashes before the laggards have read their gaps,
   only members with gaps may be left. With archives the messages are on disk. A memory-only group loses them, as it does when a majority crashes.
-- A laggard whose gap nobody can serve votes until it is evicted for consuming nothing, and gets no view meanwhile. Before, it caught up from any node.
+- A laggard whose gap nobody can serve is evicted. Before, it caught up from any node. It votes until then, and gets no view. That lasted 10 s, and failed one memory-only seed in 300,
+  so such a group now evicts it a second after every member has denied having the gap. With archives it waits 10 s for one to return.
 - `BudgetExemption` stays. The slots after the stable one must still be pulled, and the idle budget is 250 kB/s. Without it, two of six seeds of `SoleHolderRepairTest` miss their 5 s.

@@ -107,8 +107,7 @@ class LaggingNodeTest {
   @CsvSource({"false, 2", "true, 2", "true, 300"})
   void minorityMayCrashRightAfterTheEvictionOfASource(boolean hasArchive, int roundTripMillis) {
     ClusterSettings settings = ClusterSettings.of(4);
-    Consumer<Cluster> script =
-        cluster -> {
+    Scripts.assertPasses(1, hasArchive ? settings.withArchive(new ClusterSettings.Archive(7, 8 << 20)) : settings, cluster -> {
           List<SimulatedMember> sources = cluster.listCoordinators();
           SimulatedMember laggard = Scripts.listOrdinary(cluster).getFirst();
           useSingleSender(cluster);
@@ -136,26 +135,8 @@ class LaggingNodeTest {
           long sequence = observer.send(new byte[100]);
           Scripts.awaitCondition(
               cluster, () -> observer.getAcceptedSequence() >= sequence, Duration.ofSeconds(30));
-        };
-
-    Outcome outcome =
-        new Simulation(
-                1,
-                hasArchive
-                    ? settings.withArchive(new ClusterSettings.Archive(7, 8 << 20))
-                    : settings,
-                null)
-            .run(Scripts.addLoad(script));
-
-    // Without an archive, nobody has the laggard's gap. It votes, but delivers no view until its
-    // eviction.
-    assertThat(outcome.violations())
-        .allMatch(
-            it ->
-                !hasArchive
-                    && it.detail().matches(".*; member 3#\\w+ installed a view without it: never"));
-    assertThat(outcome.totals().get("runs", "converged")).isEqualTo(1);
-  }
+        });
+}
 
   @Test
   void laggingNodeThatTheMajorityNeedsIsNotEvictedWithASource() {

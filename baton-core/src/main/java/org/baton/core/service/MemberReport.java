@@ -39,6 +39,7 @@ public record MemberReport(
    * @param entryEpoch the epoch that admitted the member
    * @param isDrained the group is shutting down, all of the member's sends are accepted, and it
    *     needs no archive to deliver its backlog
+   * @param hasLostGap for a second, every source has answered that it lacks the next message
    */
   public record Details(
       boolean modulesLoaded,
@@ -47,9 +48,9 @@ public record MemberReport(
       Optional<SwapPreparation> swap,
       long settledEpoch,
       long entryEpoch,
-      boolean isDrained) {
+      boolean isDrained, boolean hasLostGap) {
     public static final Details INITIAL =
-        new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0, false);
+        new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0, false, false);
   }
 
   public boolean hasDroppedSlots() {

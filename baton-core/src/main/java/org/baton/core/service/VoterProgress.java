@@ -14,4 +14,4 @@ public record VoterProgress(
     long snapshotDelayNanos,
     long executedSlot,
     long retainedBytes,
-    long retentionBytes) {}
+    long retentionBytes, boolean hasLostGap) {}

@@ -48,6 +48,7 @@ final class GapFetcher {
   private boolean isFetching;
   private boolean isFailing;
   private boolean hasWarned;
+ private boolean hasLostGap;
 
   /** When the first attempt for the next batch started. */
   private long firstAttemptNanos;
@@ -78,7 +79,11 @@ final class GapFetcher {
     generation = value;
   }
 
-  /** Does nothing during a fetch, or unless the backlog needs a batch. */
+  boolean hasLostGap() {
+ return hasLostGap;
+}
+
+ /** Does nothing during a fetch, or unless the backlog needs a batch. */
   void fetchNextBatch() {
     CatchUpPort.Gap gap = isFetching ? null : backlog.findGap().orElse(null);
     if (gap == null) {
@@ -140,6 +145,7 @@ final class GapFetcher {
   private void addBatch(CatchUpPort.Gap gap, List<HistoryEntry> entries) {
     isFailing = false;
     hasWarned = false;
+ hasLostGap = false;
     backoff.reset();
     fetchedMessages.add(entries.getLast().position().lastIndex() - gap.position().lastIndex());
     backlog.addEntries(entries);
@@ -154,7 +160,8 @@ final class GapFetcher {
   private void onFailure(CatchUpPort.Gap gap, HistoryFailure failure) {
     isFailing = true;
     long waitNanos = clock.getNanos() - firstAttemptNanos;
-    String problem =
+    hasLostGap = failure == HistoryFailure.NOT_RETAINED && waitNanos > TIMING.toleratedPauseNanos();
+ String problem =
         "the messages after index %d, because %s"
             .formatted(
                 gap.position().lastIndex(),

@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import org.baton.core.service.MemberReport;
 import java.io.DataOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,6 +131,11 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             retention::getAgeSeconds),
         new Backfill(context, local, protocolExecutor, retention, backfillClient, this::isSynced),
         new HistoryTrimmer(context, local, protocolExecutor, retention));
+  }
+
+  /** See {@link MemberReport.Details#hasLostGap}. */
+  public boolean hasLostGap() {
+    return fetcher.hasLostGap();
   }
 
   /** Frees the history in memory, and the spooled files. Called when the member terminates. */

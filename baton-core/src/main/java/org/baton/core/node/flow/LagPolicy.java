@@ -176,7 +176,7 @@ final class LagPolicy {
       Progress voter = entry.getValue();
       VoterProgress report = voter.report;
       Flow.Lag lag = getLag(report.consumedSlot(), voter.reportNanos);
-      laggardCount += lag.nanos() > MIN_EVICTION_LAG_NANOS ? 1 : 0;
+      laggardCount += lag.nanos() > MIN_EVICTION_LAG_NANOS || report.hasLostGap() ? 1 : 0;
       if (lag.nanos() < CAUGHT_UP_LAG_NANOS) {
         voter.caughtUpNanos = nowNanos - 2 * lag.nanos();
         voter.hasWarned = false;
@@ -185,7 +185,10 @@ final class LagPolicy {
       double timeFraction = (double) (lagNanos - report.snapshotDelayNanos()) / RETENTION_NANOS;
       double historyUsage = hasArchives ? 0 : (double) lag.byteCount() / historyBytes;
 
-      if (Math.min(voter.reportNanos - voter.advanceNanos, lagNanos) > MAX_STALL_NANOS
+      // A crashed archive member may return with the gap.
+      if (report.hasLostGap() && !hasArchives) {
+        removals.add(new Removal(entry.getKey(), false, "no member retains its next message"));
+      } else if (Math.min(voter.reportNanos - voter.advanceNanos, lagNanos) > MAX_STALL_NANOS
           || (!hasArchives && timeFraction > 1)
           || (historyUsage > EVICTION_USAGE && lagNanos > MIN_EVICTION_LAG_NANOS)) {
         String reason =

@@ -107,7 +107,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
                 report.snapshotDelayNanos(),
                 status.executedSlot(),
                 status.retainedBytes(),
-                Math.min(status.retentionBytes(), status.maxUndurableBytes())));
+                Math.min(status.retentionBytes(), status.maxUndurableBytes()), report.details().hasLostGap()));
       }
     }
     inspector.recordSuspicions(node, status);
