@@ -162,13 +162,11 @@ final class Attachment {
     }
   }
 
-  /** The protocol thread runs again within {@code sleepNanos}. */
-  void endTurn(long sleepNanos) {
+  /** Returns when the protocol thread must run again, which is within {@code sleepNanos}. */
+  long endTurn(long sleepNanos) {
     stallDetector.recordTurn(platform.nanoTime() + sleepNanos);
     Follower current = follower;
-    if (current != null) {
-      current.endHandover();
-    }
+    return current == null || current.endHandover() ? sleepNanos : 0;
   }
 
   /**

@@ -174,9 +174,7 @@ final class StackDriver implements Network.Receiver {
     }
     Termination cause = lifecycle.getTermination();
     if (cause == null) {
-      long sleepNanos = Math.min(stack.getSleepNanos(), delegation.getSleepNanos());
-      attachment.endTurn(sleepNanos);
-      return sleepNanos;
+      return attachment.endTurn(Math.min(stack.getSleepNanos(), delegation.getSleepNanos()));
     }
     isTerminating = true;
     status.setMajority(false);

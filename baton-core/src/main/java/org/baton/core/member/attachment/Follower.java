@@ -55,6 +55,11 @@ public final class Follower {
   private final LogReader reader;
   private volatile long readPosition;
   private volatile boolean suspended;
+
+  /** The log ended at {@code seenEnd} at {@code seenNanos}, which dates the records after it. */
+  private long seenEnd;
+
+  private long seenNanos;
   private volatile boolean isOverrun;
   private volatile boolean hasUnfetchedRecords;
 
@@ -79,6 +84,9 @@ public final class Follower {
 
   private volatile boolean hasReadStream;
 
+  // Confined to the protocol thread.
+  private boolean isBudgetExhausted;
+
   /** {@code onNodeSilent} runs on the protocol thread if the log ends before the admission. */
   public Follower(
       Platform platform,
@@ -98,6 +106,7 @@ public final class Follower {
     this.decoder = new StreamDecoder(this::readRecord, platform.getNetwork().getAllocator());
     this.fetchedNanos = platform.nanoTime();
     this.pollNanos = fetchedNanos;
+    this.seenNanos = fetchedNanos;
     this.forwarder =
         new RunForwarder(port.sendQueue(), this::offerRun, platform.getCrowding(), fetchedNanos);
   }
@@ -148,13 +157,18 @@ public final class Follower {
     RawRecord first = rawRecords.peek();
     long firstEnd = first == null ? 0 : first.endPosition();
     consumeRecords(record -> record.endPosition() == firstEnd || !budget.isExhausted());
+    isBudgetExhausted = budget.isExhausted();
   }
 
-  /** The protocol thread has published the results of the records that it has applied. */
-  public void endHandover() {
+  /** The protocol thread has published the results of the records that it has applied. Returns false if it must apply more at once. */
+  public boolean endHandover() {
+    if (isBudgetExhausted && !rawRecords.isEmpty()) {
+ return false;
+}
     if (isHandedOver.getAndSet(false) && (hasUnfetchedRecords || !rawRecords.isEmpty())) {
       memory.wakeNodeThread();
     }
+    return true;
   }
 
   /** Thread-safe. */
@@ -264,7 +278,11 @@ public final class Follower {
       }
       fetchedFloor = reader.getFloor();
       hasUnfetchedRecords = readPosition < publishedEnd;
-      fetchedNanos = hasUnfetchedRecords ? fetchedNanos : nowNanos;
+      if (readPosition >= seenEnd) {
+        fetchedNanos = hasUnfetchedRecords ? seenNanos : nowNanos;
+        seenEnd = publishedEnd;
+        seenNanos = nowNanos;
+      }
       memory.acknowledge(Math.max(readPosition, publishedEnd));
       if (hasUnfetchedRecords || isOverrun) {
         needsSignal.set(true);
