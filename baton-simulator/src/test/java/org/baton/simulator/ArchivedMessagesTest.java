@@ -113,6 +113,8 @@ final class ArchivedMessagesTest {
         cluster -> {
           SimulatedMember leaver = listArchiving(cluster).getLast();
           cluster.runFor(Duration.ofSeconds(1));
+          cluster.getFaults().slowDisk(leaver, Duration.ofMillis(300), Duration.ofSeconds(4));
+          cluster.runFor(Duration.ofMillis(500));
           SoleVoterTest.leave(cluster, leaver);
 
           assertAllMessagesAreConfirmed(cluster, List.of(leaver));
