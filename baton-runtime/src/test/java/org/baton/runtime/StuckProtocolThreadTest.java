@@ -2,6 +2,7 @@ package org.baton.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,8 @@ import org.baton.api.Member;
 import org.baton.api.Termination;
 import org.baton.runtime.loader.JarModuleLoader;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StuckProtocolThreadTest extends GroupTestBase {
   @Test
@@ -28,6 +31,31 @@ class StuckProtocolThreadTest extends GroupTestBase {
         .isEqualTo(
             new Termination(Termination.Cause.FAILED, "java.lang.OutOfMemoryError: planted"));
     LocalGroup.waitForView(List.of(founder, other));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberLearnsOfItsEvictionWhileItsProtocolThreadIsStuck(boolean isDelegate) {
+    RecordingApplication founder = group.addMember(new RecordingApplication());
+    RecordingApplication stuck = group.addMemberWithLoader(JarModuleLoader::new);
+    if (isDelegate) {
+      founder.getMember().leave().join();
+    }
+    group.addMember(new RecordingApplication());
+    group.addMember(new RecordingApplication());
+
+    CompletableFuture<Void> resume = group.pauseMember(stuck.getMember());
+    try {
+      var result = stuck.getMember().multicast(ByteBuffer.allocate(1));
+
+      assertThat(stuck.termination)
+          .succeedsWithin(Duration.ofSeconds(60))
+          .returns(Termination.Cause.EVICTED, Termination::cause)
+          .returns(false, Termination::shouldRejoin);
+      assertThat(result).succeedsWithin(Duration.ofSeconds(60));
+    } finally {
+      resume.complete(null);
+    }
   }
 
   @Test

@@ -1,35 +1,28 @@
 package org.baton.core.assembly;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.baton.api.Peer;
-import org.baton.api.Termination;
 import org.baton.core.member.attachment.Follower;
 import org.baton.core.member.attachment.FollowerLinks;
-import org.baton.core.member.attachment.LogPins;
 import org.baton.core.member.attachment.MemberPort;
 import org.baton.core.member.attachment.SignalCoalescer;
 import org.baton.core.member.attachment.StallDetector;
 import org.baton.core.member.attachment.TakeoverTrigger;
-import org.baton.core.member.delivery.BacklogMemory;
 import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.LogReader;
+import org.baton.core.memory.NodeCache;
 import org.baton.core.memory.NodeMemory;
-import org.baton.core.node.stream.UnloadedBlocks;
 import org.baton.core.platform.Platform;
-import org.baton.core.service.Footprint;
 import org.baton.core.service.NodeChoice;
 import org.baton.core.service.NodeRequest;
 import org.baton.core.slot.EpochStart;
-import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.Node;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
@@ -54,7 +47,7 @@ final class Attachment {
   private final Runnable sendTask;
   private final SignalCoalescer signals;
   private final FollowerLinks links;
-  private final StallDetector stallDetector = new StallDetector();
+  private final StallDetector stallDetector;
   private final List<Long> unusableNodeIds = new ArrayList<>();
   private @Nullable NodeMemory memory;
   private volatile @Nullable Follower follower;
@@ -77,6 +70,7 @@ final class Attachment {
     this.lifecycle = lifecycle;
     this.onChoiceChanged = onChoiceChanged;
     this.links = new FollowerLinks(local, consumer);
+    this.stallDetector = new StallDetector(platform.nanoTime());
     this.signals = new SignalCoalescer(platform);
     this.sendTask =
         () -> lifecycle.runGuarded(() -> delegation.findNode().ifPresent(NodeStack::onSendQueued));
@@ -111,6 +105,10 @@ final class Attachment {
     Follower current = follower;
     boolean isReady = delegation.isDelegate() || (current != null && current.hasReadStream());
     return new NodeChoice(isReady ? selectedNodeId : 0, List.copyOf(unusableNodeIds));
+  }
+
+  NodeCache openCache() {
+    return Optional.ofNullable(memory).orElseThrow().openCache();
   }
 
   /** See {@link OwnNode#enter}. */
@@ -154,7 +152,7 @@ final class Attachment {
   void runOnce() {
     Follower current = follower;
     if (current != null && !delegation.isDelegate()) {
-      current.consumeOnProtocolThread();
+      current.consumeOnProtocolThread(local.turnBudget());
     }
     delegation.runOnce();
     links.updateStandbyLinks(delegation.isDelegate());
@@ -166,7 +164,7 @@ final class Attachment {
 
   /** The protocol thread runs again within {@code sleepNanos}. */
   void endTurn(long sleepNanos) {
-    stallDetector.recordTurn(sleepNanos);
+    stallDetector.recordTurn(platform.nanoTime() + sleepNanos);
     Follower current = follower;
     if (current != null) {
       current.endHandover();
@@ -175,8 +173,8 @@ final class Attachment {
 
   /**
    * Gives up as much of the shared memory as possible at the termination, because a callback that
-   * does not return would postpone {@link #close} for good. A large backlog moves into the
-   * process's own memory, unless its member has left.
+   * does not return would postpone {@link #close} for good. The backlog lasts until the log needs
+   * its space.
    */
   void releaseSharedMemory() {
     Follower current = follower;
@@ -185,12 +183,6 @@ final class Attachment {
     }
     delegation.closeWriter();
     current.stopReading();
-    if (requireNonNull(lifecycle.getTermination()).cause() != Termination.Cause.LEFT
-        && port.backlog().getUsage().ageNanos() > TimingConfig.DEFAULT.getGracePeriodNanos()
-        && !port.backlog().canOutlastTermination()) {
-      port.backlog().detachSlots();
-      current.getPins().releaseBacklog();
-    }
   }
 
   /** Ends the validity of every slot. The delivery thread calls it after the termination. */
@@ -221,9 +213,7 @@ final class Attachment {
     memory = opened;
     consumer.setNodeId(opened.getNodeId());
     if (opened.isShared()) {
-
-      // Future slots may refer to the oldest record.
-      LogReader reader = opened.openReader(opened.getState().start());
+      LogReader reader = opened.openReader();
       if (reader == null) {
         selectNode(0);
         return;
@@ -233,16 +223,14 @@ final class Attachment {
               platform,
               opened,
               reader,
-              new UnloadedBlocks(local, opened),
               consumer,
               port,
-              () -> lifecycle.runGuarded(() -> onLogLost(opened)));
+              () -> lifecycle.runGuarded(() -> onNodeSilent(opened)));
     }
     Follower current = follower;
-    port.backlog()
-        .setMemory(
-            new NodeBacklogMemory(
-                local, opened, Optional.ofNullable(current).map(Follower::getPins)));
+    if (current != null) {
+      port.backlog().setMemory(current.getPins());
+    }
     if (opened.getNodeId() == local.self().id()) {
       delegation.createNode(opened, Optional.ofNullable(current));
       enterIfCreated();
@@ -258,12 +246,16 @@ final class Attachment {
 
   private long runNodeThread(NodeMemory attached, Follower current, TakeoverTrigger trigger) {
     try {
-      boolean isStalled = stallDetector.pollIsStalled(platform.nanoTime());
+      long stallPollNanos = stallDetector.poll(platform.nanoTime());
+      boolean isStalled = stallDetector.isStalled();
       attached.setHeartbeatEnabled(!isStalled);
+      if (stallDetector.isPermanent(platform.nanoTime()) && attached.isRemoved()) {
+        lifecycle.departWithoutProtocolThread();
+      }
       long signalDelayNanos =
           delegation.isDelegate() ? signals.forwardSignal(attached) : Long.MAX_VALUE;
       if (lifecycle.getTermination() == null) {
-        long timeoutNanos = Math.min(signalDelayNanos, current.poll());
+        long timeoutNanos = Math.min(Math.min(stallPollNanos, signalDelayNanos), current.poll());
         Node node = consumer.findNode();
         return node == null || isStalled
             ? timeoutNanos
@@ -282,16 +274,9 @@ final class Attachment {
     }
   }
 
-  private void onLogLost(NodeMemory lost) {
-    if (!lost.equals(memory)) {
-      return;
-    }
-    if (!consumer.hasEntered()) {
+  private void onNodeSilent(NodeMemory silent) {
+    if (silent.equals(memory) && !consumer.hasEntered()) {
       abandonNode();
-    } else if (!requireNonNull(follower).fetchRecords()) {
-      lifecycle.depart(
-          new Termination(
-              Termination.Cause.EVICTED, "it was silent until its node had discarded the log"));
     }
   }
 
@@ -306,25 +291,5 @@ final class Attachment {
     Optional.ofNullable(memory).ifPresent(NodeMemory::close);
     follower = null;
     memory = null;
-  }
-
-  private record NodeBacklogMemory(LocalMember local, NodeMemory memory, Optional<LogPins> pins)
-      implements BacklogMemory {
-    @Override
-    public long getNanos() {
-      return local.platform().nanoTime();
-    }
-
-    @Override
-    public Footprint getLimit() {
-      return Footprint.computeLimit(local, memory);
-    }
-
-    @Override
-    public Runnable retainSlot(ExecutedSlot slot) {
-      return slot.isInNodeLog()
-          ? pins.orElseThrow().pinSlot(slot)::close
-          : BacklogMemory.super.retainSlot(slot);
-    }
   }
 }

@@ -9,7 +9,7 @@ final class Layout {
   static final int DELEGATE_SIGNAL = CACHE_LINE_WORDS;
   static final int SLOT_COUNT = 2 * CACHE_LINE_WORDS;
   static final int ATTACH_COUNT = SLOT_COUNT + 1;
-  static final int LOG_CAPACITY = SLOT_COUNT + 2;
+  static final int LOG_CHUNK_COUNT = SLOT_COUNT + 2;
   private static final int NODE_WORDS = 3 * CACHE_LINE_WORDS;
 
   // The words of a slot. The delegate polls only the first cache line.
@@ -18,21 +18,27 @@ final class Layout {
   static final int ACKNOWLEDGED = 2;
   static final int REPORT_VERSION = 3;
   static final int RING_END = 4;
+  static final int RESUME_POSITION = 5;
+  static final int BACKLOG_POSITION = 6;
+  static final int REMOVED_ID = 7;
   static final int RING_START = CACHE_LINE_WORDS;
   static final int PINS = 2 * CACHE_LINE_WORDS;
   static final int STATES = 3 * CACHE_LINE_WORDS;
   static final int STATE_WORDS = CACHE_LINE_WORDS;
   private static final int SLOT_WORDS = STATES + 2 * STATE_WORDS;
 
-  static final int CHUNK_COUNT = 16_384;
+  static final int MAX_CHUNK_COUNT = 16_384;
   static final int CHUNK_TAGS = NODE_WORDS + NodeRegion.MAX_SLOT_COUNT * SLOT_WORDS;
-  static final int WORD_COUNT = CHUNK_TAGS + CHUNK_COUNT;
+  static final int WORD_COUNT = CHUNK_TAGS + MAX_CHUNK_COUNT;
 
   // The data of a slot: its ring, and two reports.
   static final int ENTRY_HEADER_BYTES = Long.BYTES;
   static final int RING_BYTES = 4 << 20;
   static final int REPORT_ENTRY_BYTES = 32 << 10;
   static final int SLOT_DATA_BYTES = RING_BYTES + 2 * REPORT_ENTRY_BYTES;
+
+  // The cache of history follows the slots.
+  static final long CACHE_ADDRESS = (long) NodeRegion.MAX_SLOT_COUNT * SLOT_DATA_BYTES;
 
   private Layout() {}
 
@@ -45,7 +51,7 @@ final class Layout {
   }
 
   static long getChunkAddress(int chunkIndex, int chunkBytes) {
-    return getSlotAddress(NodeRegion.MAX_SLOT_COUNT) + (long) chunkIndex * chunkBytes;
+    return CACHE_ADDRESS + NodeCache.CAPACITY_BYTES + (long) chunkIndex * chunkBytes;
   }
 
   static int getChunkIndex(long address, int chunkBytes) {

@@ -1,39 +1,41 @@
 package org.baton.core.member.history;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import org.baton.core.block.Block;
 import org.baton.core.state.ArchivePosition;
+import org.baton.core.storage.record.ArchivedSlot;
 import org.baton.core.storage.segment.ArchiveReader.Entry;
 import org.baton.core.storage.segment.FileCopy;
 
-/** One or more consecutive entries of an archive, which one thread at a time reads from a spool. */
-public final class EntryBatch implements Closeable {
+/** A source's reply with one or more consecutive entries. One thread at a time uses it. */
+final class EntryBatch implements Closeable {
   private final DataInputStream input;
+  private final ArchivePosition start;
   private final ArchivePosition end;
   private final int formatVersion;
-  private ArchivePosition position;
-
-  private EntryBatch(InputStream spooled) throws IOException {
-    input = new DataInputStream(spooled);
-    position = ArchivePosition.readFrom(input);
-    end = ArchivePosition.readFrom(input);
-    formatVersion = input.readInt();
-  }
+  private long decompressedBytes;
 
   /**
-   * Reads only the header, which does not block. Throws unless the entries follow {@code position}.
+   * Reads only the header, which does not block. Throws unless the entries begin at {@code
+   * expected}.
    */
-  static EntryBatch open(InputStream spooled, ArchivePosition position) throws IOException {
-    EntryBatch batch = new EntryBatch(spooled);
-    ArchivePosition start = batch.position;
-    if (start.isAfter(position) || start.lastIndex() != position.lastIndex()) {
-      throw new IOException("the entries follow " + start + ", not " + position);
+  EntryBatch(InputStream spooled, HistoryStart expected) throws IOException {
+    input = new DataInputStream(spooled);
+    start = ArchivePosition.readFrom(input);
+    end = ArchivePosition.readFrom(input);
+    formatVersion = input.readInt();
+    if (!expected.skips(start) || expected.skips(end)) {
+      throw new IOException("the entries from " + start + " to " + end + " lack " + expected);
     }
-    return batch;
   }
 
   static long countBytes(Entry entry) {
@@ -43,28 +45,84 @@ public final class EntryBatch implements Closeable {
 
   /** Writes the whole reply to a {@link HistoryRequest}. */
   static void writeReply(List<Entry> entries, DataOutputStream output) throws IOException {
-    output.writeBoolean(true);
-    entries.getFirst().previous().writeTo(output);
-    entries.getLast().position().writeTo(output);
-    output.writeInt(entries.getFirst().formatVersion());
+    Entry first = entries.getFirst();
+    writeHeader(first.previous(), entries.getLast().position(), first.formatVersion(), output);
     for (Entry entry : entries) {
       FileCopy.writeEntry(output, entry);
     }
   }
 
-  public ArchivePosition getEnd() {
+  /** Starts a reply, which continues with results of {@link #encodeEntry}. */
+  static void writeHeader(
+      ArchivePosition start, ArchivePosition end, int formatVersion, DataOutputStream output)
+      throws IOException {
+    output.writeBoolean(true);
+    start.writeTo(output);
+    end.writeTo(output);
+    output.writeInt(formatVersion);
+  }
+
+  /** Returns the bytes of {@link FileCopy#writeEntry}, for blocks that need not be on the heap. */
+  static ByteBuf encodeEntry(
+      ArchivePosition position,
+      List<ByteBuffer> blocks,
+      ByteBuffer payload,
+      ByteBufAllocator allocator) {
+    int byteCount =
+        2 * (Long.BYTES + Integer.BYTES)
+            + payload.remaining()
+            + blocks.stream().mapToInt(it -> Integer.BYTES + it.remaining()).sum();
+    ByteBuf bytes = allocator.buffer(byteCount, byteCount);
+    bytes.writeLong(position.slotIndex()).writeLong(position.lastIndex()).writeInt(blocks.size());
+    blocks.forEach(block -> bytes.writeInt(block.remaining()).writeBytes(block));
+    return bytes.writeInt(payload.remaining()).writeBytes(payload);
+  }
+
+  ArchivePosition getEnd() {
     return end;
   }
 
-  public boolean hasNext() {
-    return end.isAfter(position);
+  /**
+   * Adds the entries to {@code target}. Their blocks are decompressed, until that has taken {@code
+   * maxDecompressedBytes}. Blocks.
+   */
+  void readEntries(List<HistoryEntry> target, ByteBufAllocator allocator, long maxDecompressedBytes)
+      throws IOException {
+    for (ArchivePosition position = start; end.isAfter(position); ) {
+      Entry entry = FileCopy.readEntry(input, position, formatVersion);
+      List<Block> blocks = new ArrayList<>();
+      try {
+        ArchivedSlot slot =
+            ArchivedSlot.decode(
+                entry,
+                bytes -> {
+                  blocks.add(parseBlock(bytes, allocator, maxDecompressedBytes));
+                  return blocks.getLast();
+                });
+        slot.listBlocks().forEach(Block::retain);
+        target.add(new HistoryEntry(position, entry.position(), slot));
+      } finally {
+        blocks.forEach(Block::release);
+      }
+      position = entry.position();
+    }
   }
 
-  /** Blocks. */
-  public Entry readEntry() throws IOException {
-    Entry entry = FileCopy.readEntry(input, position, formatVersion);
-    position = entry.position();
-    return entry;
+  private Block parseBlock(
+      ByteBuffer bytes, ByteBufAllocator allocator, long maxDecompressedBytes) {
+    ByteBuf copy = allocator.buffer(bytes.remaining(), bytes.remaining()).writeBytes(bytes);
+    try {
+      Block block = Block.parse(copy);
+      if (!block.isCompressed() || decompressedBytes >= maxDecompressedBytes) {
+        return block;
+      }
+      // The parser's reference ends here, and this method's own lasts until its end.
+      block.release();
+      decompressedBytes += block.getUncompressedByteCount();
+      return block.decompress(allocator);
+    } finally {
+      copy.release();
+    }
   }
 
   @Override

@@ -6,11 +6,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.core.credit.TargetDelay;
 import org.baton.core.service.Archives;
-import org.baton.core.service.BacklogUsage;
 import org.baton.core.service.Flow;
 import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
@@ -61,7 +59,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private final LateSenders lateSenders;
   private final Timer timer;
   private final TargetDelay targetDelay;
-  private final LagPolicy lagPolicy = new LagPolicy();
+  private final LagPolicy lagPolicy;
   private final CreditController controller = new CreditController();
 
   private Peer leader;
@@ -79,6 +77,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   /** {@code lastCredit} is that of the delegate's member, so that a takeover keeps the window. */
   public FlowModule(ModuleContext context, LocalMember local, Credit lastCredit) {
     this.self = local.self();
+    this.lagPolicy = new LagPolicy(local.config().retentionBytes());
     this.delegate = local.member();
     this.leader = self;
     this.slotSource = self;
@@ -111,12 +110,6 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   @Override
   public void recordProgress(long memberId, VoterProgress progress) {
     lagPolicy.recordProgress(memberId, progress, lanes.getStoredBytes(), clock.getNanos());
-  }
-
-  @Override
-  public Optional<String> findExcessRetention(
-      BacklogUsage backlog, long executedSlot, long asOfNanos) {
-    return lagPolicy.assessLearner(backlog, executedSlot, asOfNanos);
   }
 
   @Override

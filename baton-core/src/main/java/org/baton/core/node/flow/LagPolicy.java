@@ -8,38 +8,36 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
-import org.baton.core.service.BacklogUsage;
 import org.baton.core.service.Flow;
-import org.baton.core.service.Retention;
 import org.baton.core.service.VoterProgress;
 import org.baton.core.state.Removal;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
+import org.slf4j.Logger;
 
 /**
  * Decides about the voters that the pace has left behind. One is evicted if it consumes nothing, or
- * is about to need messages that are no longer retained. One that falls out of the archives
- * consumes nothing.
- *
- * <p>Memory is measured where it is held. An application's backlog counts against its own member's
- * limits. A node's lag counts against the limits of every node, because they all retain its blocks.
+ * is about to need messages that are no longer retained. One that falls out of the history consumes
+ * nothing.
  */
 final class LagPolicy {
+  private static final Logger LOG = PlainTextLogger.getLogger(LagPolicy.class);
+
   private static final long MAX_STALL_NANOS = TimingConfig.DEFAULT.getProgressTimeoutNanos();
   private static final long CAUGHT_UP_LAG_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
-  /** What a memory-only group retains, and the least that archives retain by default. */
+  /** The least that the history retains by default. */
   private static final long RETENTION_NANOS = SECONDS.toNanos(60);
 
   /** More than a tolerated pause and the following catch-up leave behind. */
   private static final long MIN_EVICTION_LAG_NANOS =
       2 * TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
 
-  /** Senders wait once a usage exceeds 1, so an eviction starts earlier. */
+  /** A voter is evicted once it lags by this part of the history in memory. */
   private static final double EVICTION_USAGE = 0.75;
 
   /** {@code awaitedIds} are the voters that the pace must not skip. */
@@ -63,6 +61,7 @@ final class LagPolicy {
     long queuedBytes;
 
     long snapshotNanos = Long.MIN_VALUE / 2;
+    boolean hasWarned;
 
     Progress(VoterProgress report, long nodeLagBytes, long nowNanos) {
       this.report = report;
@@ -73,20 +72,25 @@ final class LagPolicy {
 
   private final TreeMap<Long, Sample> samples = new TreeMap<>();
   private final Map<Long, Progress> voters = new LinkedHashMap<>();
-  private int voterCount;
+  private Map<Long, Peer> membersById = Map.of();
   private boolean hasArchives;
+
+  /** What the keepers of a memory-only group retain, if their setting is this member's. */
+  private final long historyBytes;
+
   private long retentionBytes = Long.MAX_VALUE;
 
   /** When the log was last stalled, or most voters lagged. Lag until then evicts nobody. */
   private long groupLagNanos = Long.MIN_VALUE / 2;
 
-  /** The nodes that retain enough for a lagging one to matter, as of the last assessment. */
-  private List<Retention> retentions = List.of();
+  LagPolicy(long historyBytes) {
+    this.historyBytes = historyBytes;
+  }
 
   void setGroup(List<Peer> members, boolean isDurable) {
     hasArchives = isDurable;
-    voterCount = members.size();
-    voters.keySet().retainAll(members.stream().map(Peer::id).collect(Collectors.toSet()));
+    membersById = members.stream().collect(Collectors.toMap(Peer::id, it -> it));
+    voters.keySet().retainAll(membersById.keySet());
   }
 
   /** The history also covers the longest snapshot delay. */
@@ -155,22 +159,16 @@ final class LagPolicy {
   }
 
   /**
-   * In a lasting overload the slowest tenth always falls behind, and evicting it would only shrink
+   * In a lasting overload the slowest third always falls behind, and evicting it would only shrink
    * the group. So senders then wait for a laggard that has at least half of the others' rate.
    */
   Assessment assessVoters(boolean isOverloaded, long nowNanos) {
     voters.values().removeIf(voter -> nowNanos - voter.reportNanos > MIN_EVICTION_LAG_NANOS);
     retentionBytes =
         voters.values().stream()
-            .mapToLong(it -> it.report.retention().limitBytes())
+            .mapToLong(it -> it.report.retentionBytes())
             .min()
             .orElse(Long.MAX_VALUE);
-    retentions =
-        voters.values().stream()
-            .map(it -> it.report.retention())
-            .filter(it -> it.usage() > EVICTION_USAGE / 2)
-            .distinct()
-            .toList();
     List<Removal> removals = new ArrayList<>();
     Set<Long> awaitedIds = new HashSet<>();
     int laggardCount = 0;
@@ -178,80 +176,48 @@ final class LagPolicy {
       Progress voter = entry.getValue();
       VoterProgress report = voter.report;
       Flow.Lag lag = getLag(report.consumedSlot(), voter.reportNanos);
-      laggardCount +=
-          Math.max(lag.nanos(), report.backlog().ageNanos()) > MIN_EVICTION_LAG_NANOS ? 1 : 0;
+      laggardCount += lag.nanos() > MIN_EVICTION_LAG_NANOS ? 1 : 0;
       if (lag.nanos() < CAUGHT_UP_LAG_NANOS) {
         voter.caughtUpNanos = nowNanos - 2 * lag.nanos();
+        voter.hasWarned = false;
       }
       long lagNanos = Math.min(lag.nanos(), nowNanos - groupLagNanos);
       double timeFraction = (double) (lagNanos - report.snapshotDelayNanos()) / RETENTION_NANOS;
+      double historyUsage = hasArchives ? 0 : (double) lag.byteCount() / historyBytes;
+
       if (Math.min(voter.reportNanos - voter.advanceNanos, lagNanos) > MAX_STALL_NANOS
-          || (!hasArchives && timeFraction > 1)) {
+          || (!hasArchives && timeFraction > 1)
+          || (historyUsage > EVICTION_USAGE && lagNanos > MIN_EVICTION_LAG_NANOS)) {
         String reason =
             "it lags by %d ms and %d bytes"
                 .formatted(NANOSECONDS.toMillis(lag.nanos()), lag.byteCount());
         removals.add(new Removal(entry.getKey(), false, reason));
-      } else {
-        findExcessRetention(report.backlog(), report.executedSlot(), voter.reportNanos)
-            .ifPresent(reason -> removals.add(new Removal(entry.getKey(), false, reason)));
       }
-      double usage = Math.max(report.backlog().usage(), computeNodeUsage(report.executedSlot()));
       boolean hasHalfRate = 2 * lag.nanos() <= nowNanos - voter.caughtUpNanos;
-      if (usage > 1
-          || (isOverloaded
-              && hasHalfRate
-              && Math.max(timeFraction, usage / EVICTION_USAGE) > 0.5)) {
+      boolean isAtRisk = Math.max(timeFraction, historyUsage / EVICTION_USAGE) > 0.5;
+      if (isAtRisk && !voter.hasWarned && lagNanos > MIN_EVICTION_LAG_NANOS) {
+        voter.hasWarned = true;
+        LOG.warn(
+            "{} lags by {} ms, and is evicted if it falls out of the history; {}",
+            membersById.get(entry.getKey()),
+            NANOSECONDS.toMillis(lag.nanos()),
+            isOverloaded && hasHalfRate
+                ? "the senders now wait for it"
+                : "lower the load, or give it more CPU time or bandwidth");
+      }
+      // A tolerated pause must not outlast a small history.
+      if ((historyUsage > 0.5 && lagNanos < MIN_EVICTION_LAG_NANOS / 2)
+          || (isOverloaded && hasHalfRate && isAtRisk)) {
         awaitedIds.add(entry.getKey());
       }
     }
-    if (2 * laggardCount > voterCount) {
+    if (2 * laggardCount > membersById.size()) {
       groupLagNanos = nowNanos;
     }
     // A voter that has not reported to this leader yet may lag too.
-    if (2 * (voters.size() - laggardCount) < voterCount) {
+    if (2 * (voters.size() - laggardCount) < membersById.size()) {
       removals.clear();
     }
     return new Assessment(removals, awaitedIds);
-  }
-
-  /** Senders never wait for a learner, so it is evicted as soon as they would have to. */
-  Optional<String> assessLearner(BacklogUsage backlog, long executedSlot, long asOfNanos) {
-    return backlog.usage() > 1
-        ? Optional.of(describeUsage(backlog.ageNanos(), backlog.usage(), "its own"))
-        : findExcessRetention(backlog, executedSlot, asOfNanos);
-  }
-
-  private Optional<String> findExcessRetention(
-      BacklogUsage backlog, long executedSlot, long asOfNanos) {
-    if (asOfNanos - groupLagNanos <= MIN_EVICTION_LAG_NANOS) {
-      return Optional.empty();
-    }
-    if (backlog.ageNanos() > MIN_EVICTION_LAG_NANOS && backlog.usage() > EVICTION_USAGE) {
-      return Optional.of(describeUsage(backlog.ageNanos(), backlog.usage(), "its own"));
-    }
-    long nodeLagNanos = getLag(executedSlot, asOfNanos).nanos();
-    double nodeUsage = computeNodeUsage(executedSlot);
-    return nodeLagNanos > MIN_EVICTION_LAG_NANOS && nodeUsage > EVICTION_USAGE
-        ? Optional.of(describeUsage(nodeLagNanos, nodeUsage, "a node's"))
-        : Optional.empty();
-  }
-
-  /**
-   * Returns the highest usage that a node at {@code executedSlot} causes, by its share of the
-   * retained slots.
-   */
-  private double computeNodeUsage(long executedSlot) {
-    long lastSlot = samples.isEmpty() ? 0 : samples.lastKey();
-    double usage = 0;
-    for (Retention retention : executedSlot < lastSlot ? retentions : List.<Retention>of()) {
-      long retainedCount = lastSlot - Math.min(retention.stableSlot(), executedSlot);
-      usage = Math.max(usage, retention.usage() * (lastSlot - executedSlot) / retainedCount);
-    }
-    return usage;
-  }
-
-  private static String describeUsage(long lagNanos, double usage, String owner) {
-    return "it lags by %d ms, which takes %.0f%% of %s limit on retentionBytes, the heap or shared memory"
-        .formatted(NANOSECONDS.toMillis(lagNanos), 100 * usage, owner);
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
 import org.baton.api.Peer;
+import org.baton.core.state.Quorums;
 import org.baton.spi.Roster;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.spi.service.Round;
@@ -50,7 +51,7 @@ public final class VoteTally {
       offsets[rank + 1] = offsets[rank] + weights.applyAsInt(nodes.get(rank));
     }
     this.votes = new long[offsets[nodes.size()]];
-    this.majority = votes.length / 2 + 1;
+    this.majority = Quorums.getMajoritySize(votes.length);
   }
 
   /** Creates a tally in which each voting node has one vote. */

@@ -9,6 +9,7 @@ import org.baton.core.service.GroupLog;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.slot.Position;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Quorums;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
@@ -58,7 +59,8 @@ final class AcknowledgementCounter {
     votingFollowers = followers;
     delegateVoteCount = isDelegateVoter ? 1 : 0;
     int voterCount = followers.size() + delegateVoteCount;
-    batchCount = Math.min(voterCount - voterCount / 4, membership.voters().size() / 2 + 1);
+    batchCount =
+        Math.min(voterCount - voterCount / 4, Quorums.getMajoritySize(membership.voters().size()));
   }
 
   void addRequest(Position slot) {

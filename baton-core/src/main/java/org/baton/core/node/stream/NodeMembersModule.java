@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.baton.core.block.SealedRun;
 import org.baton.core.memory.MemberSlot;
 import org.baton.core.service.DelegatePort;
-import org.baton.core.service.Footprint;
 import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
 import org.baton.core.service.MemberReport;
@@ -76,17 +75,28 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
     context.provide(NodeMembers.SERVICE, this);
   }
 
-  /** Reads what the followers have written. {@code runHandler} takes ownership of each run. */
+  /**
+   * Reads what the followers have written, one message of each in turn, within the turn's budget.
+   * {@code runHandler} takes ownership of each run.
+   */
   public void pollFollowers(Consumer<SealedRun> runHandler) {
     acknowledgements.countAcknowledgements();
-    followers.forEach(
-        (memberId, follower) -> {
-          ByteBuf message;
-          while ((message = nodeLog.getWriter().pollMessage(follower.slot, allocator)) != null) {
-            RingMessages.dispatch(
-                memberId, message, runHandler, request -> acceptRequest(memberId, request));
-          }
-        });
+    boolean hasMessages;
+    do {
+      hasMessages = false;
+      for (FollowerEntry follower : followers.values()) {
+        long memberId = follower.slot.getMemberId();
+        ByteBuf message = nodeLog.getWriter().pollMessage(follower.slot, allocator);
+        if (message != null) {
+          hasMessages = true;
+          RingMessages.dispatch(
+              memberId, message, runHandler, request -> acceptRequest(memberId, request));
+        }
+      }
+    } while (hasMessages && !local.turnBudget().isExhausted());
+    if (hasMessages) {
+      nodeLog.getMemory().signalDelegate();
+    }
   }
 
   public void acceptRequest(long memberId, NodeRequest request) {
@@ -106,9 +116,12 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
     Membership membership = start.state().membership();
     Node node = membership.findNode(nodeLog.getMemory().getNodeId()).orElseThrow();
     memberIds = node.listMemberIds();
-    nodeLog.setMemberIds(memberIds);
     Set<Long> followerIds = new HashSet<>(memberIds);
     followerIds.remove(getDelegateId());
+    followers.values().stream()
+        .map(it -> it.slot)
+        .filter(slot -> !node.contains(slot.getMemberId()))
+        .forEach(MemberSlot::markRemoved);
     followers.keySet().retainAll(followerIds);
     for (MemberSlot slot : nodeLog.getMemory().listMembers()) {
       if (followerIds.contains(slot.getMemberId())) {
@@ -178,21 +191,8 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
   }
 
   @Override
-  public long getUnstableLogBytes() {
-    return nodeLog.getWriter().getEnd() - nodeLog.getFloorPosition();
-  }
-
-  @Override
-  public long measureOrderableBytes() {
-    return nodeLog.measureOrderableBytes();
-  }
-
-  @Override
-  public Footprint getRetentionLimit() {
-    Footprint limit = Footprint.computeLimit(local, nodeLog.getMemory());
-    return nodeLog.isEnabled()
-        ? limit
-        : new Footprint(limit.storedBytes(), limit.heapBytes(), Long.MAX_VALUE);
+  public long getMaxUndurableBytes() {
+    return nodeLog.getMaxUndurableBytes();
   }
 
   @Override

@@ -10,6 +10,7 @@ import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.service.NodeRequest;
+import org.baton.core.service.PeerLiveness;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
@@ -21,7 +22,6 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
-import org.baton.spi.service.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +40,7 @@ public final class DelegateAnnouncer implements ProtocolModule, Group.Events {
   private final DelegateAddress self;
   private final NodeNetwork network;
   private final Clock clock;
-  private final Transport transport;
+  private final PeerLiveness liveness;
   private final GroupLog log;
   private final Timer announcementTimer;
   private final Timer searchTimer;
@@ -53,7 +53,7 @@ public final class DelegateAnnouncer implements ProtocolModule, Group.Events {
     this.self = self;
     this.network = network;
     this.clock = context.require(Clock.SERVICE);
-    this.transport = context.require(Transport.SERVICE);
+    this.liveness = context.require(PeerLiveness.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.announcementTimer = new Timer(context, this::announceTerm);
     this.searchTimer = new Timer(context, this::searchDelegates);
@@ -107,8 +107,7 @@ public final class DelegateAnnouncer implements ProtocolModule, Group.Events {
       searchTimer.schedule(STALL_TIMEOUT_NANOS);
       return;
     }
-    List<Peer> silentNodes =
-        sharedNodes.stream().filter(it -> transport.getLastHeardNanos(it) <= recentNanos).toList();
+    List<Peer> silentNodes = sharedNodes.stream().filter(it -> !liveness.isResponsive(it)).toList();
     if (!silentNodes.isEmpty()) {
       Peer node = silentNodes.get(Math.floorMod(searchCount++, silentNodes.size()));
       network.announceTo(node, Integer.MAX_VALUE);

@@ -13,10 +13,10 @@ import org.baton.core.service.Archives;
 import org.baton.core.service.Flow;
 import org.baton.core.service.ObservedMember;
 import org.baton.core.service.PeerLiveness;
-import org.baton.core.service.Status;
 import org.baton.core.service.Statuses;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
 import org.baton.core.state.Removal;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
@@ -31,12 +31,12 @@ final class LearnerPolicy {
   private final Flow flow;
   private final Statuses statuses;
   private final PeerLiveness liveness;
-  private final LaggardPolicy laggardPolicy;
+  private final StableSlots stableSlots;
   private final Map<Long, Long> readySinceNanos = new HashMap<>();
   private final Map<Long, LearnerProgress> progressById = new HashMap<>();
 
-  LearnerPolicy(ModuleContext context, LaggardPolicy laggardPolicy) {
-    this.laggardPolicy = laggardPolicy;
+  LearnerPolicy(ModuleContext context, StableSlots stableSlots) {
+    this.stableSlots = stableSlots;
     this.clock = context.require(Clock.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
@@ -53,35 +53,21 @@ final class LearnerPolicy {
   }
 
   /**
-   * Keeps every voter able to catch up. A learner first waits for all voters to reach its
-   * admission, which keeps them independent of later removals.
+   * Each voter must have a snapshot to which a lagging node may skip. A new node has no earlier
+   * slot, so it first gives the voters the time of a tolerated pause to reach its admission.
    */
   List<Long> selectPromotions(Membership membership, Set<Long> removedIds) {
-    List<ObservedMember> learners = listReadyLearners(membership, removedIds);
-    CatchUpSources sources =
-        learners.isEmpty() ? null : laggardPolicy.findSources(membership, removedIds).orElse(null);
-    if (sources == null) {
-      return List.of();
-    }
-    List<Long> promotedIds = new ArrayList<>();
-    for (ObservedMember learner : learners) {
-      CatchUpSources next =
-          sources.withVoter(
-              CatchUpSources.Voter.of(learner.report().memberId(), learner.nodeStatus()));
-      if (next.listLaggards().isEmpty()
-          || (getReadyNanos(learner) > TIMING.getProbationNanos()
-              && next.hasSourceInEveryMajority())) {
-        promotedIds.add(learner.report().memberId());
-        sources = next;
-      }
-    }
-    return promotedIds;
-  }
-
-  /** Returns the learners that have waited so long that a laggard is evicted for them. */
-  List<Long> listOverdueIds(Membership membership) {
-    return listReadyLearners(membership, Set.of()).stream()
-        .filter(learner -> getReadyNanos(learner) > TIMING.getProgressTimeoutNanos())
+    List<Node> votingNodes =
+        membership.nodes().stream()
+            .filter(node -> !removedIds.containsAll(node.voterIds()))
+            .toList();
+    return listReadyLearners(membership, removedIds).stream()
+        .filter(
+            learner ->
+                learner.nodeStatus().stableSlot()
+                    <= (getReadyNanos(learner) > TIMING.getProbationNanos()
+                        ? stableSlots.computeStableSlot(membership)
+                        : stableSlots.findMinExecutedSlot(votingNodes)))
         .map(learner -> learner.report().memberId())
         .toList();
   }
@@ -130,21 +116,14 @@ final class LearnerPolicy {
   /** A learner consumes nothing until its snapshot arrives, so that wait is limited by size. */
   private Optional<Removal> findRemoval(ObservedMember learner) {
     long memberId = learner.report().memberId();
-    Status status = learner.nodeStatus();
     if (learner.isLeaving()) {
       return Optional.of(new Removal(memberId, true, "it left"));
-    }
-    Optional<String> excess =
-        flow.findExcessRetention(
-            learner.report().backlog(), status.executedSlot(), learner.receivedNanos());
-    if (excess.isPresent()) {
-      return Optional.of(new Removal(memberId, false, excess.get()));
     }
     if (Math.min(updateProgress(learner).getStallNanos(), getLagNanos(learner))
         > TIMING.getProgressTimeoutNanos()) {
       String reason =
           learner.report().hasDroppedSlots()
-              ? "its application hangs, or it receives nothing from the archives"
+              ? "its application hangs, or it receives nothing from the history"
               : "its application consumes nothing";
       return Optional.of(new Removal(memberId, false, reason));
     }

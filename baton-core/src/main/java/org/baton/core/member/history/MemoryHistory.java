@@ -1,0 +1,210 @@
+package org.baton.core.member.history;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
+import org.baton.core.storage.record.ArchivedSlot;
+import org.baton.core.storage.record.LogEntry;
+import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's part of the history of a memory-only group: the latest slots with their compressed
+ * blocks, within {@code retentionBytes}. Thread-safe.
+ *
+ * <p>Three <b>keepers</b> keep minutes. Every delegate and standby also keeps what covers a
+ * tolerated pause of those three.
+ */
+public final class MemoryHistory implements HistoryStore {
+  private static final int LONG_KEEPER_COUNT = 3;
+
+  /** Covers the longest lag that the group tolerates, after the longest snapshot. */
+  private static final long LONG_RETENTION_NANOS = SECONDS.toNanos(120);
+
+  private static final long SHORT_RETENTION_NANOS =
+      2 * TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
+
+  /** The most that one slot ages the history, so that nothing expires while the group stalls. */
+  private static final long MAX_SLOT_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
+
+  /** The version of the archive's format that {@link ArchivedSlot#encode} writes. */
+  private static final int FORMAT_VERSION = 4;
+
+  /** {@code bytes} are the result of {@link EntryBatch#encodeEntry}. */
+  private record KeptEntry(
+      ArchivePosition previous, ArchivePosition position, ByteBuf bytes, long expiryNanos) {}
+
+  private final LocalMember local;
+  private final BooleanSupplier isDelegate;
+  private final TreeMap<Long, KeptEntry> entriesBySlot = new TreeMap<>();
+  private @Nullable GroupState state;
+  private boolean keepsLong;
+  private boolean keepsShort;
+  private long keptBytes;
+  private long lastSlotNanos;
+
+  /** A clock that advances only with traffic. */
+  private long trafficNanos;
+
+  private boolean closed;
+
+  /** {@code isDelegate} covers the slots between a takeover and its record in the state. */
+  public MemoryHistory(LocalMember local, BooleanSupplier isDelegate) {
+    this.local = local;
+    this.isDelegate = isDelegate;
+  }
+
+  /**
+   * Selects the keepers of minutes, on distinct hosts if possible. A takeover does not change them.
+   * They are rarely delegates, whose copying would delay the turns of their node.
+   */
+  static Set<Long> selectLongKeeperIds(Membership membership) {
+    Set<String> hosts = new HashSet<>();
+    List<Node> nodes = membership.nodes();
+    List<Node> firstNodes = nodes.stream().filter(it -> hosts.add(it.delegate().host())).toList();
+    return Stream.concat(
+            Stream.concat(firstNodes.stream(), nodes.stream())
+                .flatMap(it -> streamCandidateIds(it).limit(1)),
+            nodes.stream().flatMap(MemoryHistory::streamCandidateIds))
+        .distinct()
+        .limit(LONG_KEEPER_COUNT)
+        .collect(Collectors.toSet());
+  }
+
+  /** The node's creator comes last, because it is the first delegate. */
+  private static Stream<Long> streamCandidateIds(Node node) {
+    return node.listMemberIds().stream().sorted(Comparator.comparing(id -> id == node.id()));
+  }
+
+  /** Takes each slot, and copies it if this member is a keeper. */
+  @SuppressWarnings("ReferenceEquality") // The slots share one object until the state changes.
+  public synchronized void append(ArchivePosition previous, LogEntry entry) {
+    if (closed || entry.state().durability().isPresent() || !entry.slot().isArchived()) {
+      return;
+    }
+    if (entry.state() != state) {
+      state = entry.state();
+      long selfId = local.self().id();
+      keepsLong = selectLongKeeperIds(state.membership()).contains(selfId);
+      keepsShort =
+          state
+              .membership()
+              .findNodeOf(selfId)
+              .filter(it -> it.isDelegateOrStandby(selfId))
+              .isPresent();
+    }
+    long nowNanos = local.platform().nanoTime();
+    trafficNanos += Math.clamp(nowNanos - lastSlotNanos, 0, MAX_SLOT_NANOS);
+    lastSlotNanos = nowNanos;
+    if (keepsLong || keepsShort || isDelegate.getAsBoolean()) {
+      keepEntry(previous, entry);
+    }
+    while (!entriesBySlot.isEmpty()
+        && (keptBytes > local.config().retentionBytes()
+            || entriesBySlot.firstEntry().getValue().expiryNanos() < trafficNanos)) {
+      removeOldestEntry();
+    }
+  }
+
+  private void keepEntry(ArchivePosition previous, LogEntry entry) {
+    ArchivedSlot slot = entry.toArchivedSlot();
+    List<ByteBuffer> blocks = slot.listBlocks().stream().map(it -> it.sliceSmallestForm()).toList();
+    ByteBuf bytes;
+    try {
+      // The allocator's pool reuses the memory of the removed entries.
+      bytes =
+          EntryBatch.encodeEntry(
+              entry.getPosition(),
+              blocks,
+              ByteBuffer.wrap(slot.encode()),
+              local.platform().getNetwork().getAllocator());
+    } catch (OutOfMemoryError _) {
+      // The application shares that memory. Readers get this entry from another keeper.
+      for (long maxBytes = keptBytes / 2; keptBytes > maxBytes; ) {
+        removeOldestEntry();
+      }
+      return;
+    }
+
+    long expiryNanos = trafficNanos + (keepsLong ? LONG_RETENTION_NANOS : SHORT_RETENTION_NANOS);
+    entriesBySlot.put(
+        entry.slot().getSlotIndex(),
+        new KeptEntry(previous, entry.getPosition(), bytes, expiryNanos));
+    keptBytes += bytes.readableBytes();
+  }
+
+  private void removeOldestEntry() {
+    ByteBuf bytes = entriesBySlot.pollFirstEntry().getValue().bytes();
+    keptBytes -= bytes.readableBytes();
+    bytes.release();
+  }
+
+  public synchronized long getKeptBytes() {
+    return keptBytes;
+  }
+
+  /** Frees the memory for good. */
+  synchronized void close() {
+    closed = true;
+    while (!entriesBySlot.isEmpty()) {
+      removeOldestEntry();
+    }
+  }
+
+  @Override
+  public boolean exportEntries(HistoryRequest.Entries request, DataOutputStream output)
+      throws IOException {
+    List<KeptEntry> entries = retainEntries(request);
+    try {
+      if (!entries.isEmpty()) {
+        EntryBatch.writeHeader(
+            entries.getFirst().previous(), entries.getLast().position(), FORMAT_VERSION, output);
+      }
+      for (KeptEntry entry : entries) {
+        entry.bytes().duplicate().readBytes(output, entry.bytes().readableBytes());
+      }
+      return !entries.isEmpty();
+    } finally {
+      entries.forEach(it -> it.bytes().release());
+    }
+  }
+
+  /** Returns the consecutive entries that follow the request's start. */
+  private synchronized List<KeptEntry> retainEntries(HistoryRequest.Entries request) {
+    List<KeptEntry> entries = new ArrayList<>();
+    long remainingBytes = request.getLimitBytes();
+    for (KeptEntry entry : entriesBySlot.tailMap(request.start().afterSlot(), false).values()) {
+      if (request.start().skips(entry.position())) {
+        continue;
+      }
+      boolean isNext =
+          entries.isEmpty()
+              ? request.start().skips(entry.previous())
+              : entry.previous().equals(entries.getLast().position());
+      if (!isNext || remainingBytes <= 0 || entry.position().slotIndex() > request.lastSlot()) {
+        break;
+      }
+      entry.bytes().retain();
+      entries.add(entry);
+      remainingBytes -= entry.bytes().readableBytes();
+    }
+    return entries;
+  }
+}
