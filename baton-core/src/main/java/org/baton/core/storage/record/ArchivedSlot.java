@@ -61,11 +61,7 @@ public record ArchivedSlot(
   /** {@code blockParser} verifies a block, and may consume its argument. */
   public static ArchivedSlot decode(
       ArchiveReader.Entry entry, Function<ByteBuffer, Block> blockParser) throws IOException {
-    ArchivedSlot slot =
-        decodePayload(
-            entry,
-            Function.identity(),
-            bytes -> decodeWithBlocks(bytes, parseBlocks(entry.blocks(), blockParser)));
+    ArchivedSlot slot = decodePayload(entry, blockParser);
     if (entry.previous().lastIndex() + slot.countMessages() != entry.position().lastIndex()) {
       throw new IOException(
           "the entry of %s has %d messages, so it does not follow %s"
@@ -74,15 +70,11 @@ public record ArchivedSlot(
     return slot;
   }
 
-  private static <T> T decodePayload(
-      ArchiveReader.Entry entry,
-      Function<ArchivedSlot, T> mapMigrated,
-      Function<byte[], T> decodeBytes)
-      throws IOException {
+  private static ArchivedSlot decodePayload(ArchiveReader.Entry entry, Function<ByteBuffer, Block> blockParser) throws IOException {
     try {
       return entry.formatVersion() == 2
-          ? mapMigrated.apply(V2Migration.decodeSlot(entry.payload()))
-          : decodeBytes.apply(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(entry.payload())));
+          ? V2Migration.decodeSlot(entry.payload())
+          : decodeWithBlocks(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(entry.payload())), parseBlocks(entry.blocks(), blockParser));
     } catch (MalformedMessageException | IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new IOException("the entry of " + entry.position() + " has an unknown format", e);
     }
