@@ -303,7 +303,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
       Set<Long> archivingIds = durability.collectArchivingIds();
       heldEntries.fetchEntries(
           requireNonNull(roster).getMembers().stream()
-              .filter(it -> archivingIds.contains(it.id()))
+              .filter(it -> archivingIds.contains(it.id()) && !it.equals(local.self()))
               .toList());
       return;
     }

@@ -29,7 +29,7 @@ import org.baton.spi.service.Clock;
 import org.slf4j.Logger;
 
 /**
- * Copies the slots between the durable position and a learner's admission from the archiving
+ * Copies the slots between the durable position and a learner's admission, or the end of a gap, from the archiving
  * members' {@link DurabilityGate}s. Every archive starts at a durable position, so a learner needs
  * them to replace an archive for which its own admission waits.
  */
@@ -77,7 +77,7 @@ final class HeldEntryTransfer {
 
   /** Continues to fetch from {@code sources}, and gives the complete result to the gate. */
   void fetchEntries(List<Peer> sources) {
-    if (!isFetching) {
+    if (!isFetching && !sources.isEmpty()) {
       isFetching = true;
       requestPage(sources.get(Math.floorMod(sourceIndex++, sources.size())));
     }
