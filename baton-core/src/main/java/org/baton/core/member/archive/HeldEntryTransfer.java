@@ -29,9 +29,9 @@ import org.baton.spi.service.Clock;
 import org.slf4j.Logger;
 
 /**
- * Copies the slots between the durable position and a learner's admission, or the end of a gap, from the archiving
- * members' {@link DurabilityGate}s. Every archive starts at a durable position, so a learner needs
- * them to replace an archive for which its own admission waits.
+ * Copies the slots between the durable position and a learner's admission, or the end of a gap,
+ * from the archiving members' {@link DurabilityGate}s. Every archive starts at a durable position,
+ * so a learner needs them to replace an archive for which its own admission waits.
  */
 final class HeldEntryTransfer {
   private static final Logger LOG = PlainTextLogger.getLogger(HeldEntryTransfer.class);
