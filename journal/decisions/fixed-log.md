@@ -59,11 +59,28 @@ Now a member states what it still needs, and the delegate honours that until the
 | Free single chunks, not a prefix | It needs no second copy of an old block, but blocks of up to three chunks fragment, and a successor needs an index. Appending an old block again is 25 lines, and also bounds the range of every pin |
 | Check after each read of an undurable slot, and pin none | An archive, the history and a tap read those slots on two threads, and pass the bytes on. They stay pinned: a few MB at the main job, and the leader's limit at worst |
 
+## Measured
+
+40 members on 4 emulated hosts of one 32-core machine, 3 archives, 300,000 FIX messages/s of 395 bytes, compressed 3.0 times. A follower pauses for 1 s at 21 s, and a delegate at 25 s. Three runs of each, alternately.
+The new build also has the other changes for slow hosts, so this shows that they cost little together, and not what the log gains by itself.
+
+| | 0.3.0 | With the fixed log |
+| --- | --- | --- |
+| Mean of each second's p50 from 8 to 20 s, ms | 29.4, 25.0, 23.7 | 30.9, 24.5, 24.5 |
+| The same of p99 | 56.6, 51.5, 49.4 | 63.8, 57.2, 51.2 |
+| p99 in the second of the follower's pause | 153, 357, 56 | 73, 60, 56 |
+| p99 in the second of the delegate's pause | 266, 300, 333 | 432, 287, 273 |
+| CPU seconds for a million deliveries | 1.25, 1.18, 1.17 | 1.22, 1.19, 1.20 |
+| Shared memory of all four hosts under load, MiB | 390 to 677, changing | 1,189, constant |
+
+No member was evicted or overrun: a pause of 1 s just fits into the log at this rate. The steady p99 was higher in each pair, by 2 to 7 ms. We have not found out which change causes that.
+
 ## What went wrong
 
 - The delegate's own member counted every slot as one with blocks, so in a long stall of the archives its pin grew with each checkpoint until the log had no chunk left.
   `LogOverrunTest.groupResumesAfterTheArchivesHaveHungForMinutes` found that after 938 s. A trickle of messages would do the same to every member, so ordering also waits after 1,000 undurable slots.
 - A terminated member's needs were ignored, because its node thread had stopped. Its application lost the backlog that it is promised (`FinalDeliveryTest`).
+- By reading: `Baton.warmUp` runs two nodes in each process, which would have allocated 512 MiB for every member that starts. Their logs have 24 MiB.
 - By reading: a successor restored blocks that its predecessor had discarded, at positions that the followers had released. The published state now has the floor.
 
 ## Cost
