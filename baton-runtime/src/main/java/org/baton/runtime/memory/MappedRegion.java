@@ -92,8 +92,8 @@ final class MappedRegion implements NodeRegion {
           ("a node's log needs %d MiB free in the shared memory directory and a memory limit of"
                   + " %d MiB, but they are %d and %d MiB")
               .formatted(
-                  2 * MIN_LOG_BYTES >> 20,
-                  8 * MIN_LOG_BYTES >> 20,
+                  (2 * MIN_LOG_BYTES) >> 20,
+                  (8 * MIN_LOG_BYTES) >> 20,
                   freeBytes >> 20,
                   memoryLimitBytes >> 20));
     }
