@@ -274,9 +274,9 @@ class ArchiveCommandsTest {
                 .output())
         .contains("forced restart after index 3");
     survivor.whenJoined().get();
- // A message needs a second copy.
- joinMember("d", survivor.getSelf().address()).whenJoined().get();
- await().until(() -> survivor.getStatus().view().members().size() == 2);
+    // A message needs a second copy.
+    joinMember("d", survivor.getSelf().address()).whenJoined().get();
+    await().until(() -> survivor.getStatus().view().members().size() == 2);
     assertThat(survivor.multicast("fourth".getBytes(UTF_8)).get())
         .isInstanceOf(SendResult.Accepted.class);
     await()

@@ -70,11 +70,14 @@ public record ArchivedSlot(
     return slot;
   }
 
-  private static ArchivedSlot decodePayload(ArchiveReader.Entry entry, Function<ByteBuffer, Block> blockParser) throws IOException {
+  private static ArchivedSlot decodePayload(
+      ArchiveReader.Entry entry, Function<ByteBuffer, Block> blockParser) throws IOException {
     try {
       return entry.formatVersion() == 2
           ? V2Migration.decodeSlot(entry.payload())
-          : decodeWithBlocks(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(entry.payload())), parseBlocks(entry.blocks(), blockParser));
+          : decodeWithBlocks(
+              ByteBufUtil.getBytes(Unpooled.wrappedBuffer(entry.payload())),
+              parseBlocks(entry.blocks(), blockParser));
     } catch (MalformedMessageException | IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new IOException("the entry of " + entry.position() + " has an unknown format", e);
     }
