@@ -160,11 +160,14 @@ public final class Follower {
     isBudgetExhausted = budget.isExhausted();
   }
 
-  /** The protocol thread has published the results of the records that it has applied. Returns false if it must apply more at once. */
+  /**
+   * The protocol thread has published the results of the records that it has applied. Returns false
+   * if it must apply more at once.
+   */
   public boolean endHandover() {
     if (isBudgetExhausted && !rawRecords.isEmpty()) {
- return false;
-}
+      return false;
+    }
     if (isHandedOver.getAndSet(false) && (hasUnfetchedRecords || !rawRecords.isEmpty())) {
       memory.wakeNodeThread();
     }
