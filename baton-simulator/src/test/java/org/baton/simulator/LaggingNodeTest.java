@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.baton.api.Termination;
 import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
-import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,7 +104,10 @@ class LaggingNodeTest {
   @CsvSource({"false, 2", "true, 2", "true, 300"})
   void minorityMayCrashRightAfterTheEvictionOfASource(boolean hasArchive, int roundTripMillis) {
     ClusterSettings settings = ClusterSettings.of(4);
-    Scripts.assertPasses(1, hasArchive ? settings.withArchive(new ClusterSettings.Archive(7, 8 << 20)) : settings, cluster -> {
+    Scripts.assertPasses(
+        1,
+        hasArchive ? settings.withArchive(new ClusterSettings.Archive(7, 8 << 20)) : settings,
+        cluster -> {
           List<SimulatedMember> sources = cluster.listCoordinators();
           SimulatedMember laggard = Scripts.listOrdinary(cluster).getFirst();
           useSingleSender(cluster);
@@ -136,7 +136,7 @@ class LaggingNodeTest {
           Scripts.awaitCondition(
               cluster, () -> observer.getAcceptedSequence() >= sequence, Duration.ofSeconds(30));
         });
-}
+  }
 
   @Test
   void laggingNodeThatTheMajorityNeedsIsNotEvictedWithASource() {

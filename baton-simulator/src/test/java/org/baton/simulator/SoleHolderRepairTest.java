@@ -1,14 +1,13 @@
 package org.baton.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.time.Duration;
 import java.util.List;
 import org.baton.api.Member;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.NetworkConditions;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node alone holds the blocks that the rest of the majority lacks. */
 class SoleHolderRepairTest {
@@ -17,7 +16,11 @@ class SoleHolderRepairTest {
       new NetworkConditions(50_000, 0, 2_000_000_000, 0, 0, 0, false);
 
   /** In some seeds, the holder is no neighbor of the lagging nodes. */
- @ParameterizedTest @ValueSource(ints={1,2,3,4,5,6}) void laggingNodesCompleteTheMajorityAtTheRateOfTheirLink(int seed) { SharedMemoryScripts.assertPasses( seed,
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void laggingNodesCompleteTheMajorityAtTheRateOfTheirLink(int seed) {
+    SharedMemoryScripts.assertPasses(
+        seed,
         ClusterSettings.of(42).withHostCount(HOST_COUNT),
         cluster -> {
           cluster.runFor(Duration.ofMillis(1060));

@@ -215,8 +215,9 @@ final class StackDriver implements Network.Receiver {
             modules.preparer().getPreparation().map(modules.archive()::restrictPreparation),
             modules.removal().getSettledEpoch(),
             modules.removal().getEntryEpoch(),
-            isDrained, modules.history().hasLostGap());
- if (!latest.equals(details)) {
+            isDrained,
+            modules.history().hasLostGap());
+    if (!latest.equals(details)) {
       details = latest;
       modules.node().submit(new NodeRequest.ReportChanged());
     }

@@ -48,7 +48,8 @@ public record MemberReport(
       Optional<SwapPreparation> swap,
       long settledEpoch,
       long entryEpoch,
-      boolean isDrained, boolean hasLostGap) {
+      boolean isDrained,
+      boolean hasLostGap) {
     public static final Details INITIAL =
         new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0, false, false);
   }

@@ -14,4 +14,5 @@ public record VoterProgress(
     long snapshotDelayNanos,
     long executedSlot,
     long retainedBytes,
-    long retentionBytes, boolean hasLostGap) {}
+    long retentionBytes,
+    boolean hasLostGap) {}

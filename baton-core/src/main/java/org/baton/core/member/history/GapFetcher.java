@@ -48,7 +48,7 @@ final class GapFetcher {
   private boolean isFetching;
   private boolean isFailing;
   private boolean hasWarned;
- private boolean hasLostGap;
+  private boolean hasLostGap;
 
   /** When the first attempt for the next batch started. */
   private long firstAttemptNanos;
@@ -80,10 +80,10 @@ final class GapFetcher {
   }
 
   boolean hasLostGap() {
- return hasLostGap;
-}
+    return hasLostGap;
+  }
 
- /** Does nothing during a fetch, or unless the backlog needs a batch. */
+  /** Does nothing during a fetch, or unless the backlog needs a batch. */
   void fetchNextBatch() {
     CatchUpPort.Gap gap = isFetching ? null : backlog.findGap().orElse(null);
     if (gap == null) {
@@ -145,7 +145,7 @@ final class GapFetcher {
   private void addBatch(CatchUpPort.Gap gap, List<HistoryEntry> entries) {
     isFailing = false;
     hasWarned = false;
- hasLostGap = false;
+    hasLostGap = false;
     backoff.reset();
     fetchedMessages.add(entries.getLast().position().lastIndex() - gap.position().lastIndex());
     backlog.addEntries(entries);
@@ -161,7 +161,7 @@ final class GapFetcher {
     isFailing = true;
     long waitNanos = clock.getNanos() - firstAttemptNanos;
     hasLostGap = failure == HistoryFailure.NOT_RETAINED && waitNanos > TIMING.toleratedPauseNanos();
- String problem =
+    String problem =
         "the messages after index %d, because %s"
             .formatted(
                 gap.position().lastIndex(),

@@ -1,6 +1,5 @@
 package org.baton.core.member.history;
 
-import org.baton.core.service.MemberReport;
 import java.io.DataOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.baton.core.member.service.OwnNode;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.FileTransfer.Priority;
 import org.baton.core.memory.NodeCache;
+import org.baton.core.service.MemberReport;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.storage.record.HistoryRetention;

@@ -107,7 +107,8 @@ public final class HealthModule implements ProtocolModule, Group.Events {
                 report.snapshotDelayNanos(),
                 status.executedSlot(),
                 status.retainedBytes(),
-                Math.min(status.retentionBytes(), status.maxUndurableBytes()), report.details().hasLostGap()));
+                Math.min(status.retentionBytes(), status.maxUndurableBytes()),
+                report.details().hasLostGap()));
       }
     }
     inspector.recordSuspicions(node, status);

@@ -113,5 +113,5 @@ class LagPolicyTest {
 
     return new VoterProgress(
         consumedSlot, index, 0, executedSlot, 1000 * (slot - executedSlot), limitBytes, false);
-}
+  }
 }
