@@ -44,6 +44,7 @@ the same slot, and the group stopped, as `BUG_RELEASE_WHEN_DURABLE` predicts.
 | Guess | What happened |
 | --- | --- |
 | Five refusals are a good reason for a forced skip | With one live source among dead ones they took 4.5 s, and a removal missed its deadline. The rule is now 500 ms after the first refusal, and every other query goes to the node that probed last |
+| A needless skip is harmless | In the mild seed 25360 the leader's takeovers emptied its tail, three nodes skipped although others had their slots, and crashes then took the keepers. A node now asks its neighbors first |
 | A joiner may enter the view as soon as its admission is stable | A voter that was cut off for 1 s was evicted once the two older voters crashed, because no newer member had its gap. A joiner again waits 3 s for all nodes |
 | A leaver can always skip, so `LeaverSources` can go | Its members need the history, which new members lack. One rule on epochs is left, in `StableSlots.keepLastSource` |
 | A reader knows the keepers of its gap | Not those of the states that it skipped. Seeds 263 and 270 evicted a healthy member. It now asks every member last |
@@ -54,5 +55,5 @@ the same slot, and the group stopped, as `BUG_RELEASE_WHEN_DURABLE` predicts.
 - The survivor without a gap is guaranteed for one minority of crashes. If the group evicts them, and a minority of the smaller view crashes before the laggards have read their gaps,
   only members with gaps may be left. With archives the messages are on disk. A memory-only group loses them, as it does when a majority crashes.
 - A laggard whose gap nobody can serve is evicted. Before, it caught up from any node. It votes until then, and gets no view. That lasted 10 s, and failed one memory-only seed in 300,
-  so such a group now evicts it a second after every member has denied having the gap. With archives it waits 10 s for one to return.
+  so it is now evicted a second after every source has denied having the gap.
 - `BudgetExemption` stays. The slots after the stable one must still be pulled, and the idle budget is 250 kB/s. Without it, two of six seeds of `SoleHolderRepairTest` miss their 5 s.

@@ -185,8 +185,7 @@ final class LagPolicy {
       double timeFraction = (double) (lagNanos - report.snapshotDelayNanos()) / RETENTION_NANOS;
       double historyUsage = hasArchives ? 0 : (double) lag.byteCount() / historyBytes;
 
-      // A crashed archive member may return with the gap.
-      if (report.hasLostGap() && !hasArchives) {
+      if (report.hasLostGap()) {
         removals.add(new Removal(entry.getKey(), false, "no member retains its next message"));
       } else if (Math.min(voter.reportNanos - voter.advanceNanos, lagNanos) > MAX_STALL_NANOS
           || (!hasArchives && timeFraction > 1)

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Any other source may need a new connection. When the whole group is late, hundreds of nodes
  * opening those would keep it late, so only a few do, and the others learn from their neighbors.
  */
-final class RepairSources {
+public final class RepairSources {
   /** The positions of two neighbors differ in the bits of one mask. */
   private static final List<Integer> NEIGHBOR_MASKS =
       List.of(0b010001, 0b100010, 0b110111, 0b011100);
@@ -52,7 +52,7 @@ final class RepairSources {
   }
 
   /** Returns the nodes that this one asks first, each of which also asks this one first. */
-  static List<Peer> listNeighbors(Roster roster) {
+  public static List<Peer> listNeighbors(Roster roster) {
     int ownPosition = roster.getPosition(roster.getSelf());
     int positionCount = roster.getPositionCount();
     return IntStream.range(0, positionCount)

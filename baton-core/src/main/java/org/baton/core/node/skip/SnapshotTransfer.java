@@ -1,5 +1,7 @@
 package org.baton.core.node.skip;
 
+import org.baton.core.node.repair.RepairSources;
+import org.baton.core.service.GroupLog;
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
@@ -33,8 +35,11 @@ final class SnapshotTransfer {
   private static final Codec<Content> CONTENT_CODEC = Codec.of(Content.class);
   private static final int MAX_PART_BYTES = Transport.MAX_MESSAGE_BYTES / 2;
 
-  /** After a {@link Miss}, the other nodes have this long to repair the next slot. */
+  /** After a {@link Miss}, the neighbors have this long to answer with a {@link Hit}. */
   private static final long MISS_TIMEOUT_NANOS = TIMING.getGracePeriodNanos();
+
+  /** After a {@link Hit}, the repair of the next slot may take this long. */
+  private static final long REPAIR_TIMEOUT_NANOS = TIMING.getProbationNanos();
 
   private static final int MAX_PART_ATTEMPTS = 8;
 
@@ -52,7 +57,10 @@ final class SnapshotTransfer {
   /** The sender cannot repair what follows {@code executedSlot}, but a longer tail might. */
   record Miss(long executedSlot) implements Message {}
 
-  record PartRequest(long slotIndex, int offset) implements Message {}
+  /** The sender retains everything that follows {@code executedSlot}. */
+ record Hit(long executedSlot) implements Message {}
+
+ record PartRequest(long slotIndex, int offset) implements Message {}
 
   record Part(long slotIndex, int offset, int totalBytes, byte[] bytes) implements Message {}
 
@@ -81,6 +89,7 @@ final class SnapshotTransfer {
 
   private final Clock clock;
   private final Group group;
+ private final GroupLog log;
   private final RepairTail tail;
   private final Source ownSnapshot;
   private final Channel<Message> channel;
@@ -98,12 +107,14 @@ final class SnapshotTransfer {
   private @Nullable Peer missSource;
   private long missedSlot = -1;
   private long missNanos;
+ private long hitSlot = -1;
   private int queryCount;
 
   SnapshotTransfer(ModuleContext context, RepairTail tail, Source ownSnapshot) {
     this.clock = context.require(Clock.SERVICE);
     this.group = context.require(Group.SERVICE);
-    this.tail = tail;
+    this.log = context.require(GroupLog.SERVICE);
+ this.tail = tail;
     this.ownSnapshot = ownSnapshot;
     this.channel =
         new Channel<>(context, ChannelIds.NODE_SNAPSHOTS, Message.class, this::onMessage);
@@ -148,7 +159,7 @@ final class SnapshotTransfer {
     long executedSlot = group.getExecutedSlot();
     if (missSource != null
         && missedSlot == executedSlot
-        && clock.getNanos() - missNanos >= MISS_TIMEOUT_NANOS) {
+        && clock.getNanos() - missNanos >= (hitSlot == executedSlot ? REPAIR_TIMEOUT_NANOS : MISS_TIMEOUT_NANOS)) {
       channel.send(missSource, new Query(executedSlot, false, true));
       missSource = null;
       return;
@@ -170,10 +181,13 @@ final class SnapshotTransfer {
   private void onMessage(Peer source, Message message) {
     switch (message) {
       case Query query -> onQuery(source, query);
-      case Miss(long executedSlot) -> {
-        missNanos = executedSlot == missedSlot ? missNanos : clock.getNanos();
-        missedSlot = executedSlot;
-        missSource = source;
+      case Miss(long executedSlot) -> onMiss(source, executedSlot);
+      case Hit(long executedSlot) -> {
+        // Only a node that was about to skip needs a source other than the usual ones.
+        if (executedSlot == missedSlot && executedSlot != hitSlot) {
+          hitSlot = executedSlot;
+          log.catchUpFrom(source);
+        }
       }
       case PartRequest(long slotIndex, int offset) -> {
         Upload upload = uploadsByNodeId.get(source.id());
@@ -182,6 +196,15 @@ final class SnapshotTransfer {
         }
       }
       case Part part -> onPart(source, part);
+    }
+  }
+
+  private void onMiss(Peer source, long executedSlot) {
+    missSource = source;
+    if (executedSlot != missedSlot && executedSlot == group.getExecutedSlot()) {
+      missedSlot = executedSlot;
+      missNanos = clock.getNanos();
+      channel.send(RepairSources.listNeighbors(requireNonNull(roster)), new Query(executedSlot, true, false));
     }
   }
 
@@ -196,7 +219,9 @@ final class SnapshotTransfer {
       sendPart(requester, upload, 0);
     } else if (isBeforeTail || !query.canRepair()) {
       channel.send(requester, new Miss(query.executedSlot()));
-    }
+ } else {
+ channel.send(requester, new Hit(query.executedSlot()));
+ }
   }
 
   private void sendPart(Peer requester, Upload upload, int offset) {
