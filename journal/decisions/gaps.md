@@ -34,10 +34,11 @@ Letting it fetch first would delay its notice by the time that a starved host ne
 | Three keepers | A 1 s pause of those three, while the majority continues, leaves slots that nobody has |
 | Three keepers, for which the pace waits | A starved keeper slows the group until a replicated role moves |
 | Every node keeps `retentionBytes` | 2 GiB on every host |
-| **Three keep 120 s, and every delegate and standby 3 s** | Whoever executes a slot keeps it. A function of the membership names the three |
+| **Three keep what a member lacks, and every delegate and standby at most 3 s of it** | Whoever executes a slot keeps it. A function of the membership names the three |
 
 The copy is made where the slot is released, not in the background: a background copy of a paused member would find its log overrun. The three are therefore followers. We did not time the copy.
-The history ages only with traffic, because otherwise a stall of minutes would expire what every blocked application still needs.
+The first version kept 120 s whether or not anybody lagged, which filled 2 GiB on three members. The leader's checkpoint now names the lowest consumed slot. A leaver sends no reports, so a departure or its reads suspend the freeing.
+The 3 s age only with traffic, because otherwise a stall of minutes would expire what every blocked application still needs.
 
 Two mistakes, both found by simulations:
 

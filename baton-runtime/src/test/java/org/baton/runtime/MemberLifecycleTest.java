@@ -34,7 +34,7 @@ class MemberLifecycleTest extends GroupTestBase {
   @EnumSource(names = {"CLOSED", "FAILED"})
   void leaverThatDropsItsBacklogDoesNotEndAsLeft(Termination.Cause expectedCause) throws Exception {
     var release = new CompletableFuture<Void>();
-    group.startMembers(2);
+    Member remaining = group.startMembers(2).getFirst().getMember();
     RecordingApplication leaver =
         group.addMember(
             new RecordingApplication() {
@@ -46,7 +46,7 @@ class MemberLifecycleTest extends GroupTestBase {
     Member member = leaver.getMember();
     sendMessages(member, 10, 10);
     CompletableFuture<Void> left = member.leave();
-    waitUntil(() -> !hasThread("watchdog", member));
+    waitUntil(() -> !remaining.getStatus().departures().isEmpty());
 
     if (expectedCause == Termination.Cause.CLOSED) {
       member.close();

@@ -79,10 +79,7 @@ final class DelegateTest {
           assertThat(cluster.sumCounter("recoveries_opened")).isZero();
           assertThat(creator.getApplication().getView()).isEqualTo(view);
           assertThat(cluster.listActive())
-              .extracting(
-                  it ->
-                      it.getProcess().getRetainedBytes()
-                          - it.getStatus().counters().get("history_memory_bytes"))
+              .extracting(it -> it.getProcess().getRetainedBytes())
               .containsOnly(0L);
           assertThat(
                   cluster

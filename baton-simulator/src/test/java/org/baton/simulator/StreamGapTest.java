@@ -139,6 +139,8 @@ class StreamGapTest {
         0,
         cluster -> {
           List<SimulatedMember> keepers = listLongKeepers(cluster);
+          cluster.runFor(Duration.ofSeconds(3));
+          assertThat(keepers).allMatch(it -> it.getStatus().counters().get("history_memory_bytes") < LOG_BYTES);
           cluster.getFaults().crash(keepers.getFirst(), true);
           keepers.subList(1, 3).forEach(it -> cluster.getFaults().pause(it, PAUSE));
           cluster.runFor(PAUSE);
@@ -164,8 +166,9 @@ class StreamGapTest {
     return leaver;
   }
 
-  /** They hold the most after a few seconds of load. */
+  /** They hold the most once an application has lagged for some seconds. */
   private static List<SimulatedMember> listLongKeepers(Cluster cluster) {
+    cluster.getFaults().blockConsumer(Scripts.getLeader(cluster), Duration.ofMillis(4100));
     cluster.runFor(Duration.ofSeconds(4));
     return cluster.listActive().stream()
         .sorted(Comparator.comparing(it -> -it.getStatus().counters().get("history_memory_bytes")))

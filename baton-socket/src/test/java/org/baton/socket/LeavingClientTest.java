@@ -68,9 +68,7 @@ class LeavingClientTest extends SocketTestBase {
   }
 
   @Test
-  @KnownIssue(
-      value = "O26: a leaver stays in the view while it needs the archives, and cannot report",
-      failure = "Expecting all elements of: \\[Departure\\[.*reason=it lags by.*")
+  
   void slowLeaverWithABacklogInTheArchivesIsNotEvicted() throws Exception {
     sendBacklog(RETENTION_BYTES);
 

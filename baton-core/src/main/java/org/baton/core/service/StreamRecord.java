@@ -65,10 +65,15 @@ public sealed interface StreamRecord {
   /** The delegate keeps links to these members of other nodes open. */
   record Linked(List<Peer> members) implements Notice {}
 
-  /** {@code laggardIds} are the node's running members that have dropped slots. */
-  record Status(boolean throttled, List<ArchiveMember> archiveMembers, List<Long> laggardIds)
+  /**
+   * The node's periodic record.
+   *
+   * @param laggardIds the node's running members that have dropped slots
+   * @param consumedSlot see {@link Command.Checkpoint#consumedSlot}
+   */
+  record Status(boolean throttled, List<ArchiveMember> archiveMembers, List<Long> laggardIds, long consumedSlot)
       implements Notice {
-    public static final Status INITIAL = new Status(false, List.of(), List.of());
+    public static final Status INITIAL = new Status(false, List.of(), List.of(), 0);
   }
 
   /**

@@ -33,10 +33,11 @@ public sealed interface Command {
    * The leader's periodic slot. Its absence is a stall, even in an idle group.
    *
    * @param stableSlot nodes may release the slots up to this one, and a lagging node may skip them
+   * @param consumedSlot every member's application has consumed this slot, or it is 0 if unknown
    * @param settledEpoch every node that left before this epoch has terminated, or fallen silent
    * @param expectsEviction a node is silent to the leader
    */
-  record Checkpoint(long stableSlot, long settledEpoch, boolean expectsEviction)
+  record Checkpoint(long stableSlot, long consumedSlot, long settledEpoch, boolean expectsEviction)
       implements Command {
 
     @Override

@@ -26,17 +26,20 @@ import org.baton.core.timing.TimingConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A member's part of the history of a memory-only group: the latest slots with their compressed
- * blocks, within {@code retentionBytes}. Thread-safe.
+ * A member's part of the history of a memory-only group: the slots that some member has yet to
+ * consume, with their compressed blocks, within {@code retentionBytes}. Thread-safe.
  *
- * <p>Three <b>keepers</b> keep minutes. Every delegate and standby also keeps what covers a
+ * <p>Three <b>long keepers</b> keep all of those. Every delegate and standby also keeps what covers a
  * tolerated pause of those three.
  */
 public final class MemoryHistory implements HistoryStore {
   private static final int LONG_KEEPER_COUNT = 3;
 
-  /** Covers the longest lag that the group tolerates, after the longest snapshot. */
-  private static final long LONG_RETENTION_NANOS = SECONDS.toNanos(120);
+  /** The leader gets no reports from a member that has left, but it may still need its gap. */
+  private static final long DEPARTURE_HOLD_NANOS = TimingConfig.DEFAULT.getProgressTimeoutNanos();
+
+  /** Such a member reads its next batch only when its application has consumed the last ones. */
+  private static final long READER_HOLD_NANOS = SECONDS.toNanos(60);
 
   private static final long SHORT_RETENTION_NANOS =
       2 * TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
@@ -58,6 +61,11 @@ public final class MemoryHistory implements HistoryStore {
   private boolean keepsLong;
   private boolean keepsShort;
   private long keptBytes;
+  private long consumedSlot;
+
+  /** Until this time, the entries up to {@link #consumedSlot} stay. */
+  private long holdEndNanos;
+
   private long lastSlotNanos;
 
   /** A clock that advances only with traffic. */
@@ -69,10 +77,11 @@ public final class MemoryHistory implements HistoryStore {
   public MemoryHistory(LocalMember local, BooleanSupplier isDelegate) {
     this.local = local;
     this.isDelegate = isDelegate;
+ holdEndNanos = local.platform().nanoTime();
   }
 
   /**
-   * Selects the keepers of minutes, on distinct hosts if possible. A takeover does not change them.
+   * Selects the long keepers, on distinct hosts if possible. A takeover does not change them.
    * They are rarely delegates, whose copying would delay the turns of their node.
    */
   static Set<Long> selectLongKeeperIds(Membership membership) {
@@ -100,6 +109,9 @@ public final class MemoryHistory implements HistoryStore {
       return;
     }
     if (entry.state() != state) {
+      if (state != null && !state.membership().departures().equals(entry.state().membership().departures())) {
+        holdEntries(DEPARTURE_HOLD_NANOS);
+      }
       state = entry.state();
       long selfId = local.self().id();
       keepsLong = selectLongKeeperIds(state.membership()).contains(selfId);
@@ -123,6 +135,20 @@ public final class MemoryHistory implements HistoryStore {
     }
   }
 
+  /** Every member of the group has consumed the slots up to {@code lastSlot}. */
+  public synchronized void releaseEntries(long lastSlot) {
+    consumedSlot = Math.max(consumedSlot, lastSlot);
+    while (!entriesBySlot.isEmpty()
+        && entriesBySlot.firstKey() <= consumedSlot
+        && local.platform().nanoTime() - holdEndNanos >= 0) {
+      removeOldestEntry();
+    }
+  }
+
+  private void holdEntries(long durationNanos) {
+    holdEndNanos += Math.max(local.platform().nanoTime() + durationNanos - holdEndNanos, 0);
+  }
+
   private void keepEntry(ArchivePosition previous, LogEntry entry) {
     ArchivedSlot slot = entry.toArchivedSlot();
     List<ByteBuffer> blocks = slot.listBlocks().stream().map(it -> it.sliceSmallestForm()).toList();
@@ -143,7 +169,7 @@ public final class MemoryHistory implements HistoryStore {
       return;
     }
 
-    long expiryNanos = trafficNanos + (keepsLong ? LONG_RETENTION_NANOS : SHORT_RETENTION_NANOS);
+    long expiryNanos = keepsLong ? Long.MAX_VALUE : trafficNanos + SHORT_RETENTION_NANOS;
     entriesBySlot.put(
         entry.slot().getSlotIndex(),
         new KeptEntry(previous, entry.getPosition(), bytes, expiryNanos));
@@ -204,6 +230,9 @@ public final class MemoryHistory implements HistoryStore {
       entry.bytes().retain();
       entries.add(entry);
       remainingBytes -= entry.bytes().readableBytes();
+    }
+    if (!entries.isEmpty() && entries.getFirst().position().slotIndex() <= consumedSlot) {
+      holdEntries(READER_HOLD_NANOS);
     }
     return entries;
   }

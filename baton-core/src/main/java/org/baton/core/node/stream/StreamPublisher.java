@@ -52,7 +52,8 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
   /** These go last, because the same turn may find further slots durable. */
   private final List<StreamRecord> closingRecords = new ArrayList<>();
 
-  private boolean throttled;
+  private long consumedSlot;
+ private boolean throttled;
   private boolean isStatusDue;
   private boolean isTickDue;
   private boolean hasEntered;
@@ -100,6 +101,7 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
   @Override
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     throttled = flow.isThrottled();
+ consumedSlot = checkpoint.consumedSlot();
     checkpointCount.increment();
     throttledCheckpointCount.add(throttled ? 1 : 0);
     isStatusDue = true;
@@ -118,7 +120,7 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
     }
     if (isStatusDue) {
       isStatusDue = false;
-      records.add(new StreamRecord.Status(throttled, archives.describeMembers(), listLaggardIds()));
+      records.add(new StreamRecord.Status(throttled, archives.describeMembers(), listLaggardIds(), consumedSlot));
     }
     records.addAll(closingRecords);
     closingRecords.clear();

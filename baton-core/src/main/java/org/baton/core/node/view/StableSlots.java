@@ -1,5 +1,6 @@
 package org.baton.core.node.view;
 
+import java.util.stream.LongStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -38,15 +39,21 @@ final class StableSlots {
    * every node has executed is stable too, because none will skip it.
    */
   long computeStableSlot(Membership membership) {
-    long[] consumedSlots =
-        membership.voters().stream()
-            .map(voter -> statuses.findLastReport(voter.id()))
-            .mapToLong(member -> member.map(it -> it.report().consumedSlot()).orElse(0L))
-            .sorted()
-            .toArray();
+    long[] consumedSlots = streamConsumedSlots(membership.voters()).sorted().toArray();
     long executedSlot = findMinExecutedSlot(membership.nodes());
     return Math.max(
         log.getStableSlot(), Math.max(consumedSlots[consumedSlots.length / 2], executedSlot));
+  }
+
+  /** Returns the last slot that all members have consumed. It is 0 while a joiner has no state. */
+  long findMinConsumedSlot(Membership membership) {
+    return streamConsumedSlots(membership.listMembers()).min().orElse(0);
+  }
+
+  private LongStream streamConsumedSlots(List<Peer> members) {
+    return members.stream()
+        .map(member -> statuses.findLastReport(member.id()))
+        .mapToLong(member -> member.map(it -> it.report().consumedSlot()).orElse(0L));
   }
 
   /** Returns the last slot that all of {@code nodes} have executed. */

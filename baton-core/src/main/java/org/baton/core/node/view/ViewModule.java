@@ -1,5 +1,7 @@
 package org.baton.core.node.view;
 
+import org.baton.core.service.ObservedMember;
+import org.baton.core.service.Statuses;
 import java.util.Optional;
 import org.baton.core.node.failover.LeaderTask;
 import org.baton.core.service.Group;
@@ -26,6 +28,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   private final GroupLog log;
   private final PeerLiveness liveness;
   private final NodeMembers ownMembers;
+ 
   private final StableSlots stableSlots;
   private final PendingJoiners joiners;
   private final OperatorEviction operatorEviction;
@@ -41,7 +44,8 @@ public final class ViewModule implements ProtocolModule, Group.Events {
     this.log = context.require(GroupLog.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.ownMembers = context.require(NodeMembers.SERVICE);
-    this.stableSlots = new StableSlots(context);
+    
+ this.stableSlots = new StableSlots(context);
     this.joiners = new PendingJoiners(clock);
     this.operatorEviction = new OperatorEviction(context);
     this.planner = new ViewPlanner(context, local, joiners, operatorEviction, stableSlots);
@@ -101,6 +105,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
       log.submit(
           new Command.Checkpoint(
               stableSlots.computeStableSlot(state.membership()),
+ stableSlots.findMinConsumedSlot(state.membership()),
               ownMembers.getDelegateReport().details().settledEpoch(),
               !liveness.listSilentNodes().isEmpty()));
     }

@@ -79,6 +79,16 @@ class MemoryHistoryTest {
     assertThat(readSlots(HistoryStart.atIndex(21), 6)).containsExactly(3L, 4L, 5L, 6L);
   }
 
+  @Test
+  void slotsThatEveryMemberHasConsumedAreFreed() throws IOException {
+    appendSlots(1, 2, 3);
+
+    history.releaseEntries(2);
+
+    assertThat(history.getKeptBytes()).isLessThan(2L * SLOT_BYTES);
+    assertThat(readSlots(HistoryStart.atIndex(21), 3)).containsExactly(3L);
+  }
+
   private void appendSlots(long... slotIndexes) {
     for (long slotIndex : slotIndexes) {
       long lastIndex = 10 * slotIndex;
