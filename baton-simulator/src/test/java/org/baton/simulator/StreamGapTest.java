@@ -140,7 +140,8 @@ class StreamGapTest {
         cluster -> {
           List<SimulatedMember> keepers = listLongKeepers(cluster);
           cluster.runFor(Duration.ofSeconds(3));
-          assertThat(keepers).allMatch(it -> it.getStatus().counters().get("history_memory_bytes") < LOG_BYTES);
+          assertThat(keepers)
+              .allMatch(it -> it.getStatus().counters().get("history_memory_bytes") < LOG_BYTES);
           cluster.getFaults().crash(keepers.getFirst(), true);
           keepers.subList(1, 3).forEach(it -> cluster.getFaults().pause(it, PAUSE));
           cluster.runFor(PAUSE);

@@ -17,7 +17,6 @@ import org.baton.api.MemberConfig;
 import org.baton.api.Message;
 import org.baton.api.Snapshot;
 import org.baton.runtime.BatonRuntime;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -68,7 +67,6 @@ class LeavingClientTest extends SocketTestBase {
   }
 
   @Test
-  
   void slowLeaverWithABacklogInTheArchivesIsNotEvicted() throws Exception {
     sendBacklog(RETENTION_BYTES);
 

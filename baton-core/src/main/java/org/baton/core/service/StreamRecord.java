@@ -71,7 +71,11 @@ public sealed interface StreamRecord {
    * @param laggardIds the node's running members that have dropped slots
    * @param consumedSlot see {@link Command.Checkpoint#consumedSlot}
    */
-  record Status(boolean throttled, List<ArchiveMember> archiveMembers, List<Long> laggardIds, long consumedSlot)
+  record Status(
+      boolean throttled,
+      List<ArchiveMember> archiveMembers,
+      List<Long> laggardIds,
+      long consumedSlot)
       implements Notice {
     public static final Status INITIAL = new Status(false, List.of(), List.of(), 0);
   }

@@ -96,7 +96,7 @@ public final class StreamConsumer {
       case StreamRecord.Status latest -> {
         status = latest;
         output.setArchiveMembers(latest.archiveMembers());
- output.getMemoryHistory().releaseEntries(latest.consumedSlot());
+        output.getMemoryHistory().releaseEntries(latest.consumedSlot());
       }
       case StreamRecord.Closed closed -> onClosed(closed);
       case StreamRecord.MarkerRequested(long revision) -> revisionToMark = revision;

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * A member's part of the history of a memory-only group: the slots that some member has yet to
  * consume, with their compressed blocks, within {@code retentionBytes}. Thread-safe.
  *
- * <p>Three <b>long keepers</b> keep all of those. Every delegate and standby also keeps what covers a
- * tolerated pause of those three.
+ * <p>Three <b>long keepers</b> keep all of those. Every delegate and standby also keeps what covers
+ * a tolerated pause of those three.
  */
 public final class MemoryHistory implements HistoryStore {
   private static final int LONG_KEEPER_COUNT = 3;
@@ -77,12 +77,12 @@ public final class MemoryHistory implements HistoryStore {
   public MemoryHistory(LocalMember local, BooleanSupplier isDelegate) {
     this.local = local;
     this.isDelegate = isDelegate;
- holdEndNanos = local.platform().nanoTime();
+    holdEndNanos = local.platform().nanoTime();
   }
 
   /**
-   * Selects the long keepers, on distinct hosts if possible. A takeover does not change them.
-   * They are rarely delegates, whose copying would delay the turns of their node.
+   * Selects the long keepers, on distinct hosts if possible. A takeover does not change them. They
+   * are rarely delegates, whose copying would delay the turns of their node.
    */
   static Set<Long> selectLongKeeperIds(Membership membership) {
     Set<String> hosts = new HashSet<>();
@@ -109,7 +109,8 @@ public final class MemoryHistory implements HistoryStore {
       return;
     }
     if (entry.state() != state) {
-      if (state != null && !state.membership().departures().equals(entry.state().membership().departures())) {
+      if (state != null
+          && !state.membership().departures().equals(entry.state().membership().departures())) {
         holdEntries(DEPARTURE_HOLD_NANOS);
       }
       state = entry.state();

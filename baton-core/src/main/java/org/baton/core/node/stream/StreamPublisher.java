@@ -53,7 +53,7 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
   private final List<StreamRecord> closingRecords = new ArrayList<>();
 
   private long consumedSlot;
- private boolean throttled;
+  private boolean throttled;
   private boolean isStatusDue;
   private boolean isTickDue;
   private boolean hasEntered;
@@ -101,7 +101,7 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
   @Override
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     throttled = flow.isThrottled();
- consumedSlot = checkpoint.consumedSlot();
+    consumedSlot = checkpoint.consumedSlot();
     checkpointCount.increment();
     throttledCheckpointCount.add(throttled ? 1 : 0);
     isStatusDue = true;
@@ -120,7 +120,9 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
     }
     if (isStatusDue) {
       isStatusDue = false;
-      records.add(new StreamRecord.Status(throttled, archives.describeMembers(), listLaggardIds(), consumedSlot));
+      records.add(
+          new StreamRecord.Status(
+              throttled, archives.describeMembers(), listLaggardIds(), consumedSlot));
     }
     records.addAll(closingRecords);
     closingRecords.clear();

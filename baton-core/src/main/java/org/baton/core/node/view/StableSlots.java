@@ -1,9 +1,9 @@
 package org.baton.core.node.view;
 
-import java.util.stream.LongStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.baton.api.Peer;
 import org.baton.core.service.Flow;
 import org.baton.core.service.GroupLog;

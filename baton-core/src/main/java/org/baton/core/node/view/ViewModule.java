@@ -1,7 +1,5 @@
 package org.baton.core.node.view;
 
-import org.baton.core.service.ObservedMember;
-import org.baton.core.service.Statuses;
 import java.util.Optional;
 import org.baton.core.node.failover.LeaderTask;
 import org.baton.core.service.Group;
@@ -28,7 +26,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   private final GroupLog log;
   private final PeerLiveness liveness;
   private final NodeMembers ownMembers;
- 
+
   private final StableSlots stableSlots;
   private final PendingJoiners joiners;
   private final OperatorEviction operatorEviction;
@@ -44,8 +42,8 @@ public final class ViewModule implements ProtocolModule, Group.Events {
     this.log = context.require(GroupLog.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.ownMembers = context.require(NodeMembers.SERVICE);
-    
- this.stableSlots = new StableSlots(context);
+
+    this.stableSlots = new StableSlots(context);
     this.joiners = new PendingJoiners(clock);
     this.operatorEviction = new OperatorEviction(context);
     this.planner = new ViewPlanner(context, local, joiners, operatorEviction, stableSlots);
@@ -105,7 +103,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
       log.submit(
           new Command.Checkpoint(
               stableSlots.computeStableSlot(state.membership()),
- stableSlots.findMinConsumedSlot(state.membership()),
+              stableSlots.findMinConsumedSlot(state.membership()),
               ownMembers.getDelegateReport().details().settledEpoch(),
               !liveness.listSilentNodes().isEmpty()));
     }
