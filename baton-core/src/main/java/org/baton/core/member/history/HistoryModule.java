@@ -14,6 +14,7 @@ import org.baton.core.member.service.OwnNode;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.FileTransfer.Priority;
 import org.baton.core.memory.NodeCache;
+import org.baton.core.service.MemberReport;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.storage.record.HistoryRetention;
@@ -130,6 +131,11 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             retention::getAgeSeconds),
         new Backfill(context, local, protocolExecutor, retention, backfillClient, this::isSynced),
         new HistoryTrimmer(context, local, protocolExecutor, retention));
+  }
+
+  /** See {@link MemberReport.Details#hasLostGap}. */
+  public boolean hasLostGap() {
+    return fetcher.hasLostGap();
   }
 
   /** Frees the history in memory, and the spooled files. Called when the member terminates. */
