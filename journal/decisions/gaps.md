@@ -40,10 +40,11 @@ The copy is made where the slot is released, not in the background: a background
 The first version kept 120 s whether or not anybody lagged, which filled 2 GiB on three members. The leader's checkpoint now names the lowest consumed slot. A leaver sends no reports, so a departure or its reads suspend the freeing.
 The 3 s age only with traffic, because otherwise a stall of minutes would expire what every blocked application still needs.
 
-Two mistakes, both found by simulations:
+Three mistakes, all found by simulations:
 
 - One node had only two keepers, its delegate and its standby. When both were paused in turn, a third member that had run all the time had nothing.
 - The long keepers were the standbys, so each takeover moved them, and a reader that had skipped those states did not know whom to ask. They are now independent of takeovers, and a reader asks all members of their nodes.
+- Joiners became long keepers and crashed. The reader waited 5 s for each silent one, and the 3 s of the only complete copy expired meanwhile. Long keepers are now voters, a silent source is left after 1 s, and nothing expires below 64 MiB.
 
 ## Speed
 

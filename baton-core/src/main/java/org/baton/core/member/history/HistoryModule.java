@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import org.baton.core.timing.TimingConfig;
 import java.io.DataOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +79,8 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             MAX_UPLOAD_COUNT,
             this::prepareExport);
 
-    backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
+    transfer.setSilenceTimeout(TimingConfig.DEFAULT.toleratedPauseNanos());
+ backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
     proxyClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
 
     worker = new EntryWorker(local.platform(), protocolExecutor);

@@ -44,6 +44,9 @@ public final class MemoryHistory implements HistoryStore {
   private static final long SHORT_RETENTION_NANOS =
       2 * TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
 
+  /** Nothing expires below this size, which covers the loss of the long keepers at a lower rate. */
+  private static final long MIN_EXPIRY_BYTES = 64 << 20;
+
   /** The most that one slot ages the history, so that nothing expires while the group stalls. */
   private static final long MAX_SLOT_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
@@ -81,7 +84,7 @@ public final class MemoryHistory implements HistoryStore {
   }
 
   /**
-   * Selects the long keepers, on distinct hosts if possible. A takeover does not change them. They
+   * Selects the long keepers among the voters, on distinct hosts if possible. A takeover does not change them. They
    * are rarely delegates, whose copying would delay the turns of their node.
    */
   static Set<Long> selectLongKeeperIds(Membership membership) {
@@ -99,7 +102,7 @@ public final class MemoryHistory implements HistoryStore {
 
   /** The node's creator comes last, because it is the first delegate. */
   private static Stream<Long> streamCandidateIds(Node node) {
-    return node.listMemberIds().stream().sorted(Comparator.comparing(id -> id == node.id()));
+    return node.voterIds().stream().sorted(Comparator.comparing(id -> id == node.id()));
   }
 
   /** Takes each slot, and copies it if this member is a keeper. */
@@ -131,7 +134,7 @@ public final class MemoryHistory implements HistoryStore {
     }
     while (!entriesBySlot.isEmpty()
         && (keptBytes > local.config().retentionBytes()
-            || entriesBySlot.firstEntry().getValue().expiryNanos() < trafficNanos)) {
+            || (keptBytes > MIN_EXPIRY_BYTES && entriesBySlot.firstEntry().getValue().expiryNanos() < trafficNanos))) {
       removeOldestEntry();
     }
   }

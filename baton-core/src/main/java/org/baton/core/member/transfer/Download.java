@@ -17,11 +17,12 @@ final class Download {
   /**
    * The limits of one download.
    *
+   * @param silenceTimeoutNanos applies instead while the source answers no probe
    * @param windowChunks bounds the chunks that are in flight or on their way to the disk
    */
-  record Limits(long stallTimeoutNanos, int windowChunks) {
+  record Limits(long stallTimeoutNanos, long silenceTimeoutNanos, int windowChunks) {
     Limits(long stallTimeoutNanos) {
-      this(stallTimeoutNanos, MAX_WINDOW_CHUNKS);
+      this(stallTimeoutNanos, stallTimeoutNanos, MAX_WINDOW_CHUNKS);
     }
   }
 
@@ -117,7 +118,7 @@ final class Download {
   }
 
   boolean isStalled(long nowNanos) {
-    return nowNanos - progressNanos >= limits.stallTimeoutNanos();
+    return nowNanos - progressNanos >= (reachable ? limits.stallTimeoutNanos() : limits.silenceTimeoutNanos());
   }
 
   void requestNewChunks(Channel<ChunkTransfer.Control> channel) {

@@ -66,7 +66,8 @@ public final class FileTransfer<F> {
   private final Map<Content, Runnable> completions = new HashMap<>();
   private Function<F, Optional<CompletionStage<Snapshot>>> proxy = _ -> Optional.empty();
   private Function<F, Executor> exportExecutors;
-  private long lastExportId;
+  private long silenceTimeoutNanos = IDLE_TIMEOUT_NANOS;
+ private long lastExportId;
   private boolean closed;
 
   /**
@@ -104,6 +105,11 @@ public final class FileTransfer<F> {
     exportExecutors = selector;
   }
 
+  /** Ends a download sooner if its source answers nothing, for a caller that has other sources. */
+  public void setSilenceTimeout(long timeoutNanos) {
+    silenceTimeoutNanos = timeoutNanos;
+  }
+
   /** Calls one of the callbacks, unless this object is closed. The caller closes the stream. */
   public void download(
       Peer source,
@@ -130,7 +136,7 @@ public final class FileTransfer<F> {
           }
         });
     int windowChunks = priority == Priority.BACKGROUND ? 1 : Download.MAX_WINDOW_CHUNKS;
-    var limits = new Download.Limits(IDLE_TIMEOUT_NANOS, windowChunks);
+    var limits = new Download.Limits(IDLE_TIMEOUT_NANOS, silenceTimeoutNanos, windowChunks);
     transfer.startDownload(content, source, limits, (_, reason) -> content.fail(reason));
   }
 
