@@ -21,6 +21,7 @@ import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
+import org.baton.core.member.diagnostics.Stall;
 import org.baton.core.storage.record.ArchiveCatalog;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -29,6 +30,7 @@ import org.baton.simulator.cluster.ShutdownCheck;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.platform.SeededRandom;
+import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,8 +46,8 @@ final class GroupShutdownTest {
         cluster -> {
           List<SimulatedMember> members = cluster.listRunning();
           List<SimulatedMember> archiving = listArchiving(cluster);
-          cluster.getFaults().slowDisk(archiving.getLast(), Duration.ofMillis(100), FOREVER);
-          cluster.runFor(Duration.ofMillis(300));
+          cluster.getFaults().hangDisk(archiving.getLast(), Duration.ofMillis(800));
+          cluster.runFor(Duration.ofMillis(100));
 
           CompletableFuture<Long> result = members.getLast().shutDownGroup();
           long lastIndex = cluster.await(result);
@@ -113,8 +115,38 @@ final class GroupShutdownTest {
           cluster.runFor(Duration.ofMillis(500));
 
           assertThat(sender.send(new byte[16])).isEqualTo(Refusal.TERMINATED.code());
+          assertThat(cluster.await(sender.collectDiagnostics()).stall())
+              .map(Stall::cause)
+              .contains(Stall.Cause.SHUTDOWN);
           long lastIndex = ShutdownCheck.awaitEnd(cluster, result, members);
           assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence);
+          assertRestartsAfter(cluster, lastIndex);
+        });
+  }
+
+  @Test
+  void resultWaitsForANodeThatLacksTheLastBlock() {
+    runScript(
+        7,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          SimulatedMember lagging = listOthers(cluster, listArchiving(cluster)).getLast();
+          SimulatedMember sender = listOthers(cluster, List.of(lagging)).getLast();
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofMillis(300));
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setBulkDelay(lagging.getIndex(), Duration.ofMillis(900).toNanos());
+          // The sender learns of the shutdown last, so its message follows the first phase.
+          network.setExtraDelay(sender.getIndex(), Duration.ofMillis(20).toNanos());
+
+          CompletableFuture<Long> result = Scripts.getLeader(cluster).shutDownGroup();
+          cluster.runFor(Duration.ofMillis(10));
+          assertThat(sender.send(new byte[16])).isPositive();
+          long lastIndex = cluster.await(result);
+
+          assertThat(members).allMatch(it -> it.getApplication().getLastIndex() == lastIndex);
+          ShutdownCheck.awaitEnd(cluster, result, members);
+          network.setBulkDelay(lagging.getIndex(), 0);
           assertRestartsAfter(cluster, lastIndex);
         });
   }

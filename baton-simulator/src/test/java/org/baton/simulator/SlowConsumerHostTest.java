@@ -17,7 +17,6 @@ import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.cost.CostModel;
 import org.baton.simulator.cost.Hardware;
 import org.baton.simulator.cost.Host;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,9 +63,6 @@ class SlowConsumerHostTest {
 
   /** Every link carries 2.7 MB/s, of which the load and one fetched copy leave 0.2. */
   @Test
-  @KnownIssue(
-      value = "O10: the blocks that are rerouted around leaves take most of the spare bandwidth",
-      failure = "timeout of .* for: catch-up of the laggards")
   void membersAtDifferentPositionsCatchUpOnNearlyFullLinks() {
     for (long seed = 1; seed <= 4; seed++) {
       assertPasses(
@@ -93,12 +89,18 @@ class SlowConsumerHostTest {
       cluster.runFor(Duration.ofSeconds(3));
     }
     cluster.runFor(Duration.ofSeconds(slowSeconds - 3L * laggards.size()));
-    cluster.getFaults().pause(laggards.getFirst(), Duration.ofMillis(800));
+    SimulatedMember proxy =
+        RestartScripts.listOthers(cluster, cluster.listDelegates()).stream()
+            .filter(laggards::contains)
+            .findFirst()
+            .orElseThrow();
+    List<SimulatedMember> others = laggards.stream().filter(it -> it != proxy).toList();
+    cluster.getFaults().pause(proxy, Duration.ofMillis(800));
 
     Scripts.awaitCondition(
         cluster,
         "catch-up of the laggards",
-        () -> countMissingMessages(cluster, laggards.subList(1, 3)) < 100,
+        () -> countMissingMessages(cluster, others) < 100,
         Duration.ofSeconds(30));
   }
 

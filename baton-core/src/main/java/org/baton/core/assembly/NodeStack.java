@@ -15,10 +15,13 @@ import org.baton.core.node.failover.FailoverModule;
 import org.baton.core.node.flow.FlowModule;
 import org.baton.core.node.health.HealthInspector;
 import org.baton.core.node.health.HealthModule;
+import org.baton.core.node.health.UndurableLimit;
 import org.baton.core.node.liveness.LivenessModule;
 import org.baton.core.node.log.ReplicatedLog;
 import org.baton.core.node.order.EndorserModule;
 import org.baton.core.node.relay.RelayModule;
+import org.baton.core.node.skip.ReplicatedModules;
+import org.baton.core.node.skip.SkipModule;
 import org.baton.core.node.stream.NodeLog;
 import org.baton.core.node.stream.NodeMembersModule;
 import org.baton.core.node.stream.StreamPublisher;
@@ -63,6 +66,7 @@ public final class NodeStack {
   private final StreamPublisher stream;
   private final BlockStoreModule store;
   private final DeliveryModule delivery;
+  private final SkipModule snapshots;
   private final OutboxModule outbox;
   private final HealthModule health;
   private final FailoverModule failover;
@@ -121,13 +125,20 @@ public final class NodeStack {
             context -> new ReplacementModule(context, local, services, frames));
     stack.install(FixedModule.RELAY, context -> new RelayModule(context, local));
     stack.install(FixedModule.ENDORSER, context -> new EndorserModule(context, local));
-    DurabilityModule durability = stack.install(FixedModule.DURABILITY, DurabilityModule::new);
+    snapshots =
+        stack.install(
+            FixedModule.DURABILITY,
+            context -> {
+              var durability = new DurabilityModule(context);
+              context.subscribe(Group.SERVICE, new UndurableLimit(context));
+              var modules = new ReplicatedModules(store, replicatedLog, delivery, durability);
+              return new SkipModule(context, local, modules, log::getUsableBytes);
+            });
     stack.install(
         FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));
-    recovery =
-        new TakeoverLog(
-            log, new TakeoverLog.Modules(store, replicatedLog, delivery, durability, liveness));
+    recovery = new TakeoverLog(log, snapshots, liveness);
     store.setBlockLog(log);
+    services.abandonWhen(this::isDeposed);
     services.start();
   }
 
@@ -140,38 +151,61 @@ public final class NodeStack {
   public void recover() {
     log.beginTurn(store);
     recovery.restoreModules(self, network.getAllocator());
-    stack.getServices().runPending();
-    replicatedLog.resume();
-    log.getMemory().signalDelegate();
+    resumeLog();
+    if (!isDeposed()) {
+      log.getMemory().signalDelegate();
+    }
   }
 
   /** Runs the stack until it is idle, and returns the records that the next commit publishes. */
   public List<StreamRecord> runOnce() {
     log.beginTurn(store);
-    if (log.getWriter().pollSignal()) {
+    replicatedLog.beginTurn();
+    snapshots.releaseStableSlots();
+    boolean isSignalled = log.getWriter().pollSignal();
+    if (isSignalled) {
       stack.advanceClock();
       members.pollFollowers(outbox::addRun);
     }
     stack.runOnce();
-    log.forgetReleasedBlocks(store);
-    log.releaseUnloadedBlocks(delivery.getStableSlot());
-    if (log.isEnabled() && delivery.getEpochStart().isPresent()) {
-      if (log.pollDiscardDue()) {
-        discardUncutBlocks();
-        // A node that lags may need this memory to reach the checkpoint that frees it.
-        delivery.releaseBlocks(replicatedLog.findPendingStableSlot());
-        if (log.isSlotBlocked()) {
-          // The group may need this node's vote to evict the node for which it retains blocks.
-          log.unloadBlocks(delivery.collectPublishedBlockIds(), delivery.getPublishedSlot(), store);
-        }
-      }
-      recovery.saveChanges();
-    } else {
-      recovery.discard();
+    if (!isDeposed() && snapshots.trySkipAhead()) {
+      resumeLog();
+    }
+    if (isDeposed()) {
+      return List.of();
+    }
+    snapshots.takeSnapshotIfDue();
+    boolean hasEntered = delivery.getEpochStart().isPresent();
+    if (isSignalled && hasEntered && log.isResumeRequested()) {
+      stream.publish(snapshots.describeGap());
     }
     network.publishChangedLinks(stream);
-    delivery.markPublished();
-    return stream.takeRecords();
+
+    List<StreamRecord> records = stream.takeRecords();
+    log.endStream(store);
+    if (log.isEnabled() && hasEntered) {
+      if (log.isCompactionDue()) {
+        discardUncutBlocks();
+      }
+      log.truncate(recovery.saveChanges());
+    } else {
+      recovery.discard();
+      log.truncate(Long.MAX_VALUE);
+    }
+    return records;
+  }
+
+  private void resumeLog() {
+    stack.getServices().runPending();
+    if (!isDeposed()) {
+      replicatedLog.resume();
+      stack.getServices().runPending();
+    }
+  }
+
+  /** A deposed delegate abandons its turn, whose commit would fail. */
+  boolean isDeposed() {
+    return log.isEnabled() && log.getWriter().isDeposed();
   }
 
   /** Sends the frames of the turns that are committed. */
@@ -226,8 +260,8 @@ public final class NodeStack {
     return stack.getServices().describeModules();
   }
 
-  public long getStableSlot() {
-    return delivery.getStableSlot();
+  public long getSettledEpoch() {
+    return delivery.getSettledEpoch();
   }
 
   public Lanes.Statistics getBlockStatistics() {

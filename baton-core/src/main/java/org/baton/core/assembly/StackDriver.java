@@ -12,6 +12,7 @@ import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.delivery.DurableOutput;
 import org.baton.core.member.delivery.StatusPublisher;
 import org.baton.core.member.delivery.StreamConsumer;
+import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.lifecycle.PendingCalls;
 import org.baton.core.member.send.SendQueue;
@@ -55,7 +56,11 @@ final class StackDriver implements Network.Receiver {
     this.sendQueue = sendQueue;
     this.deliveryQueue = deliveryQueue;
     this.lifecycle = lifecycle;
-    this.output = new DurableOutput(local.platform()::nanoTime, sendQueue, deliveryQueue, status);
+    var memoryHistory =
+        new MemoryHistory(local, () -> getModules().node().getDelegation().isDelegate());
+    this.output =
+        new DurableOutput(
+            local.platform()::nanoTime, sendQueue, deliveryQueue, status, memoryHistory);
     var port =
         new MemberPort(
             this::createReport,
@@ -101,7 +106,7 @@ final class StackDriver implements Network.Receiver {
   void requestLeave() {
     sendQueue.close();
     deliveryQueue.recordLeaveRequest();
-    deliveryQueue.getBacklog().stopDropping();
+
     lifecycle.executeOnProtocolThread(
         () -> {
           leaveRequested = true;
@@ -181,6 +186,7 @@ final class StackDriver implements Network.Receiver {
   }
 
   private void runStacks() {
+    local.turnBudget().beginTurn(local.platform().getTurnBudgetNanos());
     if (lifecycle.getTermination() == null) {
       consumer.beginBatch();
       stack.runOnce();
@@ -193,12 +199,12 @@ final class StackDriver implements Network.Receiver {
   }
 
   private void updateDetails() {
-    boolean isShuttingDown = lifecycle.isShuttingDown();
+    boolean leaving = leaveRequested && sendQueue.isFullyAccepted();
+    // After a shutdown no member serves the history.
     boolean isDrained =
-        (leaveRequested || isShuttingDown)
+        lifecycle.isShuttingDown()
             && sendQueue.isFullyAccepted()
-            && !deliveryQueue.getBacklog().needsArchives();
-    boolean leaving = leaveRequested && isDrained;
+            && !deliveryQueue.getBacklog().hasGap();
     if (leaving && !consumer.hasEntered()) {
       // A joiner has nothing to hand over until it is admitted.
       lifecycle.depart(new Termination(Termination.Cause.LEFT, "it left"));
@@ -210,8 +216,8 @@ final class StackDriver implements Network.Receiver {
             modules.archive().getDiskStatus(),
             modules.preparer().getPreparation().map(modules.archive()::restrictPreparation),
             modules.removal().getSettledEpoch(),
-            modules.removal().getEntrySlot(),
-            isShuttingDown && isDrained);
+            modules.removal().getEntryEpoch(),
+            isDrained);
     if (!latest.equals(details)) {
       details = latest;
       modules.node().submit(new NodeRequest.ReportChanged());
@@ -233,10 +239,10 @@ final class StackDriver implements Network.Receiver {
         output.getAcceptanceMonitor().getSendWaitNanos(),
         sendQueue.getDemand(),
         sendQueue.isWaitingForCredit(),
-        deliveryQueue.getBacklog().getUsage(),
         deliveryQueue.isRestored(),
         details,
-        deliveredIndex - consumedIndex);
+        deliveredIndex - consumedIndex,
+        sendQueue.getReleaseLatencyNanos());
   }
 
   /** The status goes first, so that it is never older than a callback or a result. */
@@ -274,6 +280,7 @@ final class StackDriver implements Network.Receiver {
     counters.put("retained_bytes", blocks.map(Lanes.Statistics::retainedBytes).orElse(0L));
     counters.put("blocks_written", blocks.map(Lanes.Statistics::writtenPosition).orElse(0L));
     counters.put("blocks_received", blocks.map(Lanes.Statistics::receivedCount).orElse(0L));
+    counters.put("history_memory_bytes", output.getMemoryHistory().getKeptBytes());
     counters.put("is_delegate", node.isPresent() ? 1L : 0L);
     counters.put("executed_slot", consumer.getExecutedPosition().slotIndex());
     return counters;

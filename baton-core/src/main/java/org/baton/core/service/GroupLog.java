@@ -23,8 +23,8 @@ public interface GroupLog {
   /** The slots up to {@code position} were executed, and {@code roster} is now in force. */
   void markExecuted(Position position, Roster roster);
 
-  /** Forgets the slots before {@code slotIndex}, which every member has executed. */
-  void discardBefore(long slotIndex);
+  /** Returns the highest {@link Command.Checkpoint#stableSlot} that has arrived. */
+  long getStableSlot();
 
   /** Asks {@code source} for the slots and blocks that this node lacks. */
   void catchUpFrom(Peer source);
@@ -36,10 +36,10 @@ public interface GroupLog {
   void submitRuns(Round round, List<EndorsedRuns> runs);
 
   /**
-   * Lets this member propose {@code byteCount} bytes of blocks after {@code executedSlot}, until
-   * the next call for {@code nodeId}. Long.MAX_VALUE removes the limit. Commands never wait.
+   * Lets this member propose {@code byteCount} bytes of blocks after {@code slotIndex}, until the
+   * next call for {@code limitId}. Long.MAX_VALUE removes the limit. Commands never wait.
    */
-  void limitOrdering(long nodeId, long executedSlot, long byteCount);
+  void limitOrdering(long limitId, long slotIndex, long byteCount);
 
   /** Adds no further block to a slot of this member that has {@code byteCount} bytes. */
   void limitSlotSize(long byteCount);

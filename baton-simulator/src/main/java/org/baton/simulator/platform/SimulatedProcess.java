@@ -14,7 +14,9 @@ import java.nio.channels.SeekableByteChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -38,6 +40,10 @@ public final class SimulatedProcess implements Platform, Network {
       HandlerTimeBudget.MAX_HANDLER_NANOS + MILLISECONDS.toNanos(100);
 
   private static final long MAX_INBOX_BYTES = 16 << 20;
+
+  /** What the real transport reads from one connection in one turn. */
+  private static final long MAX_BULK_BYTES_PER_TURN = 256 << 10;
+
   private static final long NEVER = Long.MAX_VALUE;
   private static final byte[] NO_BODY = {};
 
@@ -54,6 +60,7 @@ public final class SimulatedProcess implements Platform, Network {
   private final TrackingAllocator allocator = new TrackingAllocator();
   private final List<MemoryFile> spoolFiles = new ArrayList<>();
   private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
+  private final Map<SimulatedProcess, ArrayDeque<Frame>> bulkInboxes = new LinkedHashMap<>();
   private final SerialExecutor deliveryThread;
   private final SerialExecutor resultThread;
   private final SerialExecutor backgroundThread;
@@ -79,6 +86,7 @@ public final class SimulatedProcess implements Platform, Network {
   private int pauseCount;
   private boolean isTemporaryDirectoryFull;
   private long maxHeapBytes = 1L << 30;
+  private boolean isInTurn;
   private boolean crashed;
   private boolean silent;
   private boolean shutDown;
@@ -101,7 +109,7 @@ public final class SimulatedProcess implements Platform, Network {
     nodeThread =
         new SerialExecutor(
             events,
-            () -> random.nextLong(world.getMaxTaskDelayNanos() + maxStallNanos),
+            () -> addStarvation(random.nextLong(world.getMaxTaskDelayNanos() + maxStallNanos)),
             this::runTask);
     backgroundThread = new SerialExecutor(events, () -> 0, this::runTask);
   }
@@ -149,7 +157,7 @@ public final class SimulatedProcess implements Platform, Network {
     interruption = action;
   }
 
-  private void countStep() {
+  void countStep() {
     Runnable action = interruption;
     if (action != null && isListening() && remainingStepCount-- == 0) {
       interruption = null;
@@ -183,6 +191,18 @@ public final class SimulatedProcess implements Platform, Network {
   /** Charges the cost of one message to the delivery thread. */
   public void chargeDelivery() {
     deliveryThread.occupyUntil(costs.chargeDelivery(events.getNanos()));
+  }
+
+  /** Charges work on the node's memory, if the protocol thread does it. */
+  void chargeMemory(long writtenBytes, long allocatedBytes) {
+    if (isInTurn) {
+      advanceThreadTo(costs.chargeMemory(writtenBytes, allocatedBytes, getThreadNanos()));
+    }
+  }
+
+  /** Extends {@code delayNanos} until the host runs. */
+  private long addStarvation(long delayNanos) {
+    return costs.findRunnableNanos(events.getNanos() + delayNanos) - events.getNanos();
   }
 
   /** Returns the bytes that were ever appended to the files of its disk. */
@@ -258,7 +278,12 @@ public final class SimulatedProcess implements Platform, Network {
     if (inboxBytes < MAX_INBOX_BYTES || frame.priority() == Priority.CONTROL) {
       inboxBytes += frame.getByteCount();
       costs.onFrameArrived(frame);
-      handleNetworkEvent(() -> deliverFrame(frame));
+      if (world.hasCosts() && frame.priority() == Priority.BULK) {
+        bulkInboxes.computeIfAbsent(frame.source(), _ -> new ArrayDeque<>()).add(frame);
+        runProtocolLoop();
+      } else {
+        handleNetworkEvent(() -> deliverFrame(frame));
+      }
     }
   }
 
@@ -331,20 +356,37 @@ public final class SimulatedProcess implements Platform, Network {
     world.setActiveGuard(running.getGuard());
     world.getTrace().setActiveMember(crashed ? null : name);
     advanceThreadTo(costs.chargeWakeUp(getThreadNanos()));
+    isInTurn = true;
     try {
       for (int count = inbox.size(); count > 0 && !shutDown; count--) {
         inbox.remove().run();
       }
+      readBulkFrames();
       busyUntilNanos = getThreadNanos() + 1000 + random.nextLong(20_000 + maxStallNanos);
       if (!shutDown) {
 
-        setAlarm(running.runOnce());
+        long delayNanos = running.runOnce();
+        setAlarm(bulkInboxes.isEmpty() ? delayNanos : 0);
       }
     } catch (AbandonedThreadError _) {
       Thread.interrupted();
       busyUntilNanos = getThreadNanos() + WATCHDOG_TIMEOUT_NANOS;
       wakeAfter(0);
+    } finally {
+      isInTurn = false;
     }
+  }
+
+  /** With costs, bulk frames follow the control frames, as in the real transport. */
+  private void readBulkFrames() {
+    for (ArrayDeque<Frame> frames : List.copyOf(bulkInboxes.values())) {
+      for (long byteCount = 0;
+          byteCount < MAX_BULK_BYTES_PER_TURN && !frames.isEmpty() && !shutDown; ) {
+        byteCount += frames.element().getByteCount();
+        deliverFrame(frames.remove());
+      }
+    }
+    bulkInboxes.values().removeIf(ArrayDeque::isEmpty);
   }
 
   private void setAlarm(long delayNanos) {
@@ -391,6 +433,12 @@ public final class SimulatedProcess implements Platform, Network {
   @Override
   public long nanoTime() {
     return clockOriginNanos + getThreadNanos();
+  }
+
+  /** Work without costs exhausts no budget, so one in four such processes has none. */
+  @Override
+  public long getTurnBudgetNanos() {
+    return !world.hasCosts() && clockOriginNanos % 4 == 0 ? 0 : Platform.super.getTurnBudgetNanos();
   }
 
   @Override
@@ -464,6 +512,11 @@ public final class SimulatedProcess implements Platform, Network {
   }
 
   @Override
+  public long getRepairTailBytes() {
+    return Math.min(world.getMaxRepairTailBytes(), Platform.super.getRepairTailBytes());
+  }
+
+  @Override
   public long getMaxHeapBytes() {
     return maxHeapBytes;
   }
@@ -502,8 +555,7 @@ public final class SimulatedProcess implements Platform, Network {
 
   private NodeMemory attachTo(InProcessNode node, long nodeId) {
     nodeMemories.add(
-        node.attach(
-            nodeId, self.id(), new SimulatedNodeThread(events, nodeThread, this::countStep)));
+        node.attach(nodeId, self.id(), new SimulatedNodeThread(events, nodeThread, this)));
     return nodeMemories.getLast();
   }
 
@@ -523,6 +575,7 @@ public final class SimulatedProcess implements Platform, Network {
     }
     shutDown = true;
     inbox.clear();
+    bulkInboxes.clear();
     costs.onProcessEnded();
     backgroundThread.stop();
     nodeMemories.forEach(NodeMemory::close);

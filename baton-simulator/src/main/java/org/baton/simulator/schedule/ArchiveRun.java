@@ -9,6 +9,7 @@ import org.baton.api.Member;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
 import org.baton.checker.Invariant;
+import org.baton.core.state.ViewRecord;
 import org.baton.simulator.cluster.AnswerPoller;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -123,6 +124,10 @@ final class ArchiveRun {
     }
     cluster.getWorkload().stop();
     cluster.runFor(Duration.ofMillis(200));
+    if (archive.memberCount() != 1
+        && FaultyDirectory.findHighestRecord(cluster).orElseThrow().soleVoters().isUnsealed()) {
+      throw cluster.abort("last_view_is_sealed", "the last member has left without a seal");
+    }
     directory.injectDamage();
     demandRecovery();
   }
@@ -306,13 +311,17 @@ final class ArchiveRun {
     }
   }
 
-  /** Tells whether a view of one was not sealed, and the directories have all of its messages. */
+  /**
+   * Tells whether a view was on one host or an unsealed one of one member, and the directories have
+   * all of its messages.
+   */
   private boolean isLosslessForceDue(SimulatedMember founder) {
     long lastIndex = founder.getStatus().archive().pendingRestart().orElseThrow().longestIndex();
     List<Peer> soleVoters =
         FaultyDirectory.findHighestRecord(cluster)
-            .filter(it -> it.soleVoters().isUnsealed() || it.formerArchiveMembers().isEmpty())
-            .map(FaultyDirectory::listSoleVoters)
+            .map(ViewRecord::addWitness)
+            .filter(it -> it.needsForcedRestart() || it.findSingleHost().isPresent())
+            .map(ViewRecord::listVoters)
             .orElse(List.of());
     return archive.memberCount() != 1
         && !soleVoters.isEmpty()

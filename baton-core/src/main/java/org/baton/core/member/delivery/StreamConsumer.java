@@ -13,10 +13,12 @@ import org.baton.core.member.service.DurabilityGate;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.EpochStart;
+import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Node;
 import org.baton.core.storage.record.LogEntry;
+import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
@@ -34,6 +36,7 @@ public final class StreamConsumer {
   private final Peer self;
   private final LongSupplier clock;
   private final DurableOutput output;
+  private final Counters.Counter gapCount;
   private final Consumer<Consumer<OwnNode.Events>> notifier;
   private final Consumer<Termination> terminator;
   private final Consumer<Termination> leaveHandler;
@@ -68,6 +71,7 @@ public final class StreamConsumer {
     this.self = local.self();
     this.clock = local.platform()::nanoTime;
     this.output = output;
+    this.gapCount = local.counters().register("stream_gaps");
     this.notifier = notifier;
     this.terminator = terminator;
   }
@@ -82,6 +86,7 @@ public final class StreamConsumer {
     switch (record) {
       case StreamRecord.Entered(EpochStart start) -> enter(start);
       case StreamRecord.Executed executed -> onExecuted(executed, publishedNanos);
+      case StreamRecord.Skipped gap -> onSkipped(gap, publishedNanos);
       case StreamRecord.Durable durable -> onDurable(durable);
       case StreamRecord.Majority(long validNanos) ->
           majorityDeadlineNanos = publishedNanos + validNanos;
@@ -212,18 +217,55 @@ public final class StreamConsumer {
     if (departure != null) {
       return;
     }
-    maxSlotGapNanos = Math.max(maxSlotGapNanos, publishedNanos - slotNanos);
-    slotNanos = publishedNanos;
     LogEntry entry =
         new LogEntry(executed.slot(), change == null ? requireNonNull(state) : change.state());
-    executedPosition = entry.getPosition();
     gate.add(entry);
+    applySlot(entry, change, publishedNanos);
+  }
+
+  private void onSkipped(StreamRecord.Skipped gap, long publishedNanos) {
+    if (gate == null) {
+      enter(gap.epochStart());
+    }
+    if (gate == null || departure != null || !gap.position().isAfter(executedPosition)) {
+      return;
+    }
+    LOG.info(
+        "{} continues after {}, and reads the slots since {} from the history",
+        self,
+        gap.position(),
+        gate.getPosition());
+    gapCount.increment();
+    gate.addGap(gap);
+    notifier.accept(OwnNode.Events::onSkipped);
+    if (gap.state().membership().contains(self)
+        && gap.state().getEpoch() != requireNonNull(state).getEpoch()) {
+      notifier.accept(events -> events.onEpoch(gap.epochStart()));
+    }
+    var slot = ExecutedSlot.createEmpty(gap.position().slotIndex(), gap.position().lastIndex());
+    applySlot(
+        new LogEntry(slot, gap.state()),
+        new StreamRecord.NextState(gap.state(), gap.senderSequences()),
+        publishedNanos);
+  }
+
+  private void applySlot(
+      LogEntry entry, StreamRecord.@Nullable StateChange change, long publishedNanos) {
+    maxSlotGapNanos = Math.max(maxSlotGapNanos, publishedNanos - slotNanos);
+    slotNanos = publishedNanos;
+    executedPosition = entry.getPosition();
     hasUnpublishedState |= change != null;
     if (change != null && !change.state().membership().contains(self)) {
-      departure = change.state().membership().findDeparture(self.id()).orElseThrow();
+      // A long gap can outlast the departure's entry.
+      departure =
+          change
+              .state()
+              .membership()
+              .findDeparture(self.id())
+              .orElse(new Departure(self, false, "the group has removed it", 0));
       isArchiving = false;
       notifier.accept(events -> events.onRemoved(entry));
-    } else if (change != null || isArchiving || executed.slot().archivesState()) {
+    } else if (change != null || isArchiving || entry.slot().archivesState()) {
       Map<Long, Long> senderSequences = change == null ? Map.of() : applyChange(change);
       notifier.accept(events -> events.onExecuted(entry, senderSequences));
     }

@@ -9,6 +9,7 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.member.delivery.DeliveryQueue;
+import org.baton.core.member.delivery.SlotBacklog;
 import org.baton.core.member.send.GuardedFuture;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.send.SharedFuture;
@@ -49,6 +50,10 @@ public final class Lifecycle {
       forbidWaitInCallback(callbacksEnded, "whenTerminated");
   private final AtomicReference<@Nullable Termination> termination = new AtomicReference<>();
   private final ResumableSteps terminationSteps = new ResumableSteps();
+
+  /** Null until either the protocol thread or another one has begun to tell the application. */
+  private final AtomicReference<@Nullable Boolean> isStuckAtTermination = new AtomicReference<>();
+
   private volatile boolean hasDeliveredFirstView;
   private volatile boolean isShuttingDown;
 
@@ -179,7 +184,7 @@ public final class Lifecycle {
   /** Refuses new sends. From now on, the group ends this member without asking for a rejoin. */
   void beginShutdown() {
     sendQueue.close();
-    deliveryQueue.getBacklog().stopDropping();
+
     isShuttingDown = true;
   }
 
@@ -187,8 +192,18 @@ public final class Lifecycle {
     return isShuttingDown;
   }
 
-  /** Terminates by the protocol's decision, after the queued slots are delivered. */
+  /**
+   * Terminates by the protocol's decision, after the queued slots are delivered. After an orderly
+   * end, the member first keeps running for as long as its application may need the history.
+   */
   public void depart(Termination decided) {
+    SlotBacklog backlog = deliveryQueue.getBacklog();
+    // A group that has shut down writes nothing more, so its log keeps the queued slots.
+    if (isOrderly(decided)
+        && (!isShuttingDown || backlog.hasGap())
+        && backlog.tryDeferLeave(() -> executeOnProtocolThread(() -> depart(decided)))) {
+      return;
+    }
     if (isShuttingDown && decided.shouldRejoin()) {
       completeLeave(decided);
     }
@@ -198,10 +213,30 @@ public final class Lifecycle {
                 Termination.Cause.SHUT_DOWN,
                 "it ended before the group's shutdown was complete: " + decided.detail())
             : decided;
+
     if (termination.get() == null) {
       LOG.info("{} terminates as {}: {}", self, cause.cause(), cause.detail());
     }
     requestTermination(cause);
+  }
+
+  /**
+   * Tells the application of its removal while the protocol thread is stuck. That thread keeps the
+   * address and the data directory until it resumes, so the member cannot rejoin.
+   */
+  public void departWithoutProtocolThread() {
+    if (isStuckAtTermination.compareAndSet(null, true)) {
+      var cause =
+          new Termination(
+              Termination.Cause.EVICTED,
+              "its protocol thread is stuck, and the group has removed it; restart the process",
+              false);
+      LOG.error("{} terminates as {}: {}", self, cause.cause(), cause.detail());
+      abort(cause);
+      sendQueue.terminate();
+      failFutures(cause, createError(cause));
+      deliveryQueue.finish(cause, () -> {}, this::onCallbacksEnded);
+    }
   }
 
   private void requestTermination(Termination cause) {
@@ -221,12 +256,7 @@ public final class Lifecycle {
   public void terminate(
       Termination cause, Consumer<IllegalStateException> stopWork, Runnable releaseBlocks) {
     IllegalStateException error = createError(cause);
-    Runnable onCallbacksEnded =
-        () -> {
-          Termination reported = Objects.requireNonNull(deliveryQueue.getReportedCause());
-          completeLeave(reported);
-          callbacksEnded.complete(reported);
-        };
+    isStuckAtTermination.compareAndSet(null, false);
     terminationSteps.runRemaining(
         List.of(
             () -> logTermination(cause),
@@ -235,7 +265,21 @@ public final class Lifecycle {
             // The address is free before onTerminated, which may rejoin on it.
             platform::shutDown,
             () -> failFutures(cause, error),
-            () -> deliveryQueue.finish(cause, releaseBlocks, onCallbacksEnded)));
+            () -> finishDelivery(cause, releaseBlocks)));
+  }
+
+  private void finishDelivery(Termination cause, Runnable releaseBlocks) {
+    if (Boolean.TRUE.equals(isStuckAtTermination.get())) {
+      var _ = callbacksEnded.thenRun(releaseBlocks);
+    } else {
+      deliveryQueue.finish(cause, releaseBlocks, this::onCallbacksEnded);
+    }
+  }
+
+  private void onCallbacksEnded() {
+    Termination reported = Objects.requireNonNull(deliveryQueue.getReportedCause());
+    completeLeave(reported);
+    callbacksEnded.complete(reported);
   }
 
   private void logTermination(Termination cause) {

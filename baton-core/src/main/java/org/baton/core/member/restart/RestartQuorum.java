@@ -33,10 +33,10 @@ record RestartQuorum(
     return findConflict()
         .or(this::findDivergence)
         .or(this::findUnsealedView)
+        .or(this::findSingleHostView)
         .or(this::findMissingVoters)
         .or(this::findMissingArchives)
-        .or(this::findMissingHistory)
-        .or(this::findMissingJar);
+        .or(this::findMissingHistory);
   }
 
   /** Prefers the candidate's unmet requirement, because only that member asks everyone. */
@@ -145,6 +145,15 @@ record RestartQuorum(
         : Optional.empty();
   }
 
+  private Optional<String> findSingleHostView() {
+    return table
+        .getRecord()
+        .findSingleHost()
+        .map(
+            "the last view was entirely on the host %s, whose directories equal old copies from before members of other hosts joined; start any such member, and force the restart if this message remains. A group that never leaves one machine avoids this with the host 'localhost'"
+                ::formatted);
+  }
+
   private Optional<String> findMissingArchives() {
     return listArchiveViews().stream()
         .map(this::countArchives)
@@ -177,23 +186,6 @@ record RestartQuorum(
         ? Optional.of(
             "entries after index " + lastIndex + " are missing" + describeMissing(holders))
         : Optional.empty();
-  }
-
-  /** An unforced restart gives up an active jar only if no archive can have it. */
-  private Optional<String> findMissingJar() {
-    if (!table.listMembers(hasAnswered.and(RestartStatus::isStalled)).isEmpty()) {
-      return Optional.empty();
-    }
-    return table
-        .findHistory()
-        .flatMap(PooledHistory::findMissingActiveJar)
-        .flatMap(
-            hash ->
-                listArchiveViews().stream()
-                    .map(this::countArchives)
-                    .filter(it -> !it.silent().isEmpty() || !it.faulty().isEmpty())
-                    .findFirst()
-                    .map(it -> "found no intact copy of the jar " + hash + describeMissing(it)));
   }
 
   private Generation getGeneration() {

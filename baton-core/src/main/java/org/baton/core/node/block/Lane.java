@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.baton.core.block.Block;
 import org.baton.core.node.repair.RepairableLane;
 import org.baton.core.node.repair.SentCopies;
+import org.baton.spi.service.BlockId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Lane implements RepairableLane {
   /** A block, and what has happened to it here. */
   static final class Entry {
-    Block block;
+    final Block block;
     final long storedNanos;
     final SentCopies copies;
 
@@ -111,10 +113,14 @@ final class Lane implements RepairableLane {
     receivedPosition = Math.max(receivedPosition, sequence);
     learn(sequence);
     long previousPosition = heldPosition;
+    extendHeldPrefix();
+    return heldPosition > previousPosition;
+  }
+
+  private void extendHeldPrefix() {
     while (entries.containsKey(heldPosition + 1)) {
       heldPosition++;
     }
-    return heldPosition > previousPosition;
   }
 
   /** Adds the held blocks up to {@code lastSequence} that are not logged to {@code blocks}. */
@@ -138,19 +144,29 @@ final class Lane implements RepairableLane {
     }
   }
 
+  /** The missing blocks up to {@code sequence}, if any, are skipped. */
   void markOrdered(long sequence) {
     orderedPosition = Math.max(orderedPosition, sequence);
     markLogged(sequence);
+    if (heldPosition < sequence) {
+      heldPosition = sequence;
+      extendHeldPrefix();
+      learn(sequence);
+    }
+  }
+
+  Stream<BlockId> streamBlockIds() {
+    return entries.values().stream().map(entry -> entry.block.getId());
   }
 
   /** Removes a block, which the caller then owns. */
-  Block removeBlock(long sequence) {
-    return requireNonNull(entries.remove(sequence)).block;
+  Entry removeEntry(long sequence) {
+    return requireNonNull(entries.remove(sequence));
   }
 
   /** Frees a block, and returns its size. */
   private int release(long sequence) {
-    Block block = removeBlock(sequence);
+    Block block = removeEntry(sequence).block;
     int byteCount = block.getByteCount();
     block.release();
     return byteCount;
@@ -168,10 +184,6 @@ final class Lane implements RepairableLane {
       }
     }
     return byteCount;
-  }
-
-  int getBlockCount() {
-    return entries.size();
   }
 
   boolean isClosedAndEmpty() {

@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.baton.api.Peer;
-import org.baton.core.service.BacklogUsage;
-import org.baton.core.service.Retention;
 import org.baton.core.service.VoterProgress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -21,18 +19,17 @@ import org.junit.jupiter.params.provider.EnumSource;
 @EnumSource(LagPolicyTest.Laggard.class)
 class LagPolicyTest {
   enum Laggard {
-    /** All nodes retain the slots that it has not executed. */
+    /** It consumes each slot when its node executes it. */
     NODE,
-    /** Its node executes every slot, and only its own member retains them. */
+    /** Its node executes every slot in time. */
     APPLICATION
   }
 
   private static final int VOTER_COUNT = 10;
 
-  private final LagPolicy policy = new LagPolicy();
   private final Laggard laggard;
   private long lastVoterRetentionBytes = Long.MAX_VALUE;
-  private long firstVoterRetentionBytes = Long.MAX_VALUE;
+  private long historyBytes = Long.MAX_VALUE;
   private boolean isOverloaded;
 
   LagPolicyTest(Laggard laggard) {
@@ -64,7 +61,7 @@ class LagPolicyTest {
 
   @Test
   void pauseThatFillsTheSmallestRetentionDelaysSendersAndEvictsNobody() {
-    limitRetentionForLaggard(5000);
+    historyBytes = 5000;
 
     assertThat(assessAfter(1, 0, 1)).isEqualTo(new LagPolicy.Assessment(List.of(), Set.of(1L)));
   }
@@ -72,7 +69,7 @@ class LagPolicyTest {
   @ParameterizedTest
   @CsvSource({"14, 0", "16, 1"})
   void evictsAtThreeQuartersOfTheRetentionBeforeSendersWait(int seconds, int expectedCount) {
-    limitRetentionForLaggard(100_000);
+    historyBytes = 100_000;
 
     LagPolicy.Assessment assessment = assessAfter(1, 50, seconds);
 
@@ -81,20 +78,14 @@ class LagPolicyTest {
   }
 
   @Test
-  void retentionOfAnotherVoterLimitsOnlyALaggingNode() {
+  void retentionOfAnotherVoterEvictsNoLaggard() {
     lastVoterRetentionBytes = 5000;
 
-    assertThat(assessAfter(1, 50, 20).removals()).hasSize(laggard == Laggard.NODE ? 1 : 0);
-  }
-
-  private void limitRetentionForLaggard(long byteCount) {
-    switch (laggard) {
-      case NODE -> lastVoterRetentionBytes = byteCount;
-      case APPLICATION -> firstVoterRetentionBytes = byteCount;
-    }
+    assertThat(assessAfter(1, 50, 20).removals()).isEmpty();
   }
 
   private LagPolicy.Assessment assessAfter(int slowCount, int ratePercent, int seconds) {
+    var policy = new LagPolicy(historyBytes);
     policy.setGroup(
         LongStream.rangeClosed(1, VOTER_COUNT)
             .mapToObj(id -> new Peer(id, "m", "h", "h:" + id))
@@ -117,20 +108,10 @@ class LagPolicyTest {
     long index = slot * (isSlow ? ratePercent : 100);
     long consumedSlot = index / 100;
     long executedSlot = laggard == Laggard.NODE ? consumedSlot : slot;
-    long stableSlot = laggard == Laggard.NODE ? slot * ratePercent / 100 : slot;
-    long limitBytes =
-        id == 1
-            ? firstVoterRetentionBytes
-            : id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
-    long backlogCount = executedSlot - consumedSlot;
+
+    long limitBytes = id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
+
     return new VoterProgress(
-        consumedSlot,
-        index,
-        0,
-        new BacklogUsage(
-            1000.0 * backlogCount / limitBytes, MILLISECONDS.toNanos(100 * backlogCount)),
-        executedSlot,
-        1000 * (slot - stableSlot),
-        new Retention(stableSlot, 1000.0 * (slot - stableSlot) / limitBytes, limitBytes));
+        consumedSlot, index, 0, executedSlot, 1000 * (slot - executedSlot), limitBytes);
   }
 }
