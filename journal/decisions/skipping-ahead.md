@@ -36,6 +36,9 @@ promise, or the slots after its target, violates `durability`. A third mutant, w
 
 `model/skip.pml` has retention, promotions and leaves, for up to five nodes (2 million states), and seven mutants that fail. It replaces `promotion.pml` and `leave.pml`.
 
+A diagnostic build released every durable slot, and skipped whenever a node was 3 ms behind: 1,624 skips in 100 seeds, and no wrong delivery. In one memory-only seed both survivors had skipped
+the same slot, and the group stopped, as `BUG_RELEASE_WHEN_DURABLE` predicts.
+
 ## What went wrong
 
 | Guess | What happened |
@@ -50,5 +53,6 @@ promise, or the slots after its target, violates `durability`. A third mutant, w
 
 - The survivor without a gap is guaranteed for one minority of crashes. If the group evicts them, and a minority of the smaller view crashes before the laggards have read their gaps,
   only members with gaps may be left. With archives the messages are on disk. A memory-only group loses them, as it does when a majority crashes.
-- A laggard whose gap nobody can serve votes until it is evicted for consuming nothing, and gets no view meanwhile. Before, it caught up from any node.
-- `BudgetExemption` stays. The slots after the stable one must still be pulled, and the idle budget of 250 kB/s would take a minute for one window.
+- A laggard whose gap nobody can serve is evicted. Before, it caught up from any node. It votes until then, and gets no view. That lasted 10 s, and failed one memory-only seed in 300,
+  so such a group now evicts it a second after every member has denied having the gap. With archives it waits 10 s for one to return.
+- `BudgetExemption` stays. The slots after the stable one must still be pulled, and the idle budget is 250 kB/s. Without it, two of six seeds of `SoleHolderRepairTest` miss their 5 s.

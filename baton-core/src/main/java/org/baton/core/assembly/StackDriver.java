@@ -174,9 +174,7 @@ final class StackDriver implements Network.Receiver {
     }
     Termination cause = lifecycle.getTermination();
     if (cause == null) {
-      long sleepNanos = Math.min(stack.getSleepNanos(), delegation.getSleepNanos());
-      attachment.endTurn(sleepNanos);
-      return sleepNanos;
+      return attachment.endTurn(Math.min(stack.getSleepNanos(), delegation.getSleepNanos()));
     }
     isTerminating = true;
     status.setMajority(false);
@@ -217,7 +215,8 @@ final class StackDriver implements Network.Receiver {
             modules.preparer().getPreparation().map(modules.archive()::restrictPreparation),
             modules.removal().getSettledEpoch(),
             modules.removal().getEntryEpoch(),
-            isDrained);
+            isDrained,
+            modules.history().hasLostGap());
     if (!latest.equals(details)) {
       details = latest;
       modules.node().submit(new NodeRequest.ReportChanged());

@@ -14,6 +14,7 @@ import org.baton.core.member.service.OwnNode;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.FileTransfer.Priority;
 import org.baton.core.memory.NodeCache;
+import org.baton.core.service.MemberReport;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.storage.record.HistoryRetention;
@@ -37,7 +38,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
 
   private final LocalMember local;
   private final OwnNode node;
-  private final CatchUpPort backlog;
+
   private final MemoryHistory memoryHistory;
   private final FileTransfer<HistoryRequest> transfer;
 
@@ -64,7 +65,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
       Optional<HistoryRetention> retention,
       Consumer<Termination> terminator) {
     this.local = local;
-    this.backlog = backlog;
+
     this.memoryHistory = memoryHistory;
     clock = context.require(Clock.SERVICE);
     node = context.require(OwnNode.SERVICE);
@@ -132,6 +133,11 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
         new HistoryTrimmer(context, local, protocolExecutor, retention));
   }
 
+  /** See {@link MemberReport.Details#hasLostGap}. */
+  public boolean hasLostGap() {
+    return fetcher.hasLostGap();
+  }
+
   /** Frees the history in memory, and the spooled files. Called when the member terminates. */
   public void close() {
     worker.close();
@@ -145,7 +151,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     roster = newRoster;
     delegateId = state.membership().findNodeOf(local.self().id()).orElseThrow().delegate().id();
     proxyClient.removeSources(it -> newRoster.findMember(it.id()) == null);
-    List<Peer> latest = HistorySources.listSources(state, newRoster, sources);
+    List<Peer> latest = HistorySources.listSources(state, local.self());
     if (!latest.equals(sources)) {
       sources = latest;
       readers.forEach(it -> it.setSources(sources));

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
+import org.baton.core.state.Quorums;
 
 /**
  * How the data directories of a view's voters, or of its archive members, have answered.
@@ -67,7 +68,7 @@ record Tally(List<Peer> intact, List<Peer> faulty, List<Peer> silent) {
   }
 
   private int getMajority() {
-    return (intact.size() + faulty.size() + silent.size()) / 2 + 1;
+    return Quorums.getMajoritySize(intact.size() + faulty.size() + silent.size());
   }
 
   private static List<Peer> listLargestHost(List<Peer> members) {

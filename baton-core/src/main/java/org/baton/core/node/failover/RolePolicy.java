@@ -15,6 +15,7 @@ import org.baton.core.service.ResponseTimes;
 import org.baton.core.service.Statuses;
 import org.baton.core.state.Command;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Quorums;
 import org.baton.core.timing.Backoff;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
@@ -133,7 +134,7 @@ final class RolePolicy {
     int voterCount = roster.getVoters().size();
     boolean isUrgent =
         roster.getCoordinators().size() < Math.min(Membership.COORDINATOR_COUNT, voterCount)
-            || 2 * demotedCount > voterCount;
+            || Quorums.isMajority(demotedCount, voterCount);
     TimingConfig timing = liveness.getTiming();
     return isUrgent ? timing.getStallTimeoutNanos() : timing.getProbationNanos();
   }

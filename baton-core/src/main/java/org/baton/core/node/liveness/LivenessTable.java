@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.node.liveness.Heartbeat.RunningMember;
+import org.baton.core.state.Quorums;
 import org.baton.core.timing.TimingConfig;
 
 /** Derives responsiveness, silences and the reachable majority from heartbeats. */
@@ -244,8 +245,8 @@ final class LivenessTable {
   }
 
   private boolean isMajority(int voterCount, Set<Long> excludedIds) {
-    return 2L * voterCount
-        > voterIds.size() - excludedIds.stream().filter(voterIds::contains).count();
+    long excludedCount = excludedIds.stream().filter(voterIds::contains).count();
+    return Quorums.isMajority(voterCount, voterIds.size() - (int) excludedCount);
   }
 
   private int countVoters(PeerState state, Set<Long> excludedIds, long sinceNanos) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.baton.api.Peer;
+import org.baton.core.state.Quorums;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
 
@@ -53,7 +54,7 @@ final class ResponseTable {
             .filter(nanos -> nanos > 0)
             .sorted()
             .toArray();
-    if (2 * peerNanos.length > responses.size()) {
+    if (Quorums.isMajority(peerNanos.length, responses.size())) {
       medianNanos = peerNanos[(peerNanos.length - 1) / 2];
       long limitNanos = MEDIAN_FACTOR * medianNanos + TOLERANCE_NANOS;
       responses.forEach(

@@ -26,6 +26,7 @@ import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
+import org.baton.core.state.Quorums;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 
@@ -149,7 +150,8 @@ final class ArchivePolicy {
   boolean hasSnapshotMajority(List<Long> nomineeIds) {
     Set<Long> completeIds = archives.listMemberIds(State.SYNCED::equals);
 
-    return 2 * nomineeIds.stream().filter(completeIds::contains).count() > nomineeIds.size();
+    return Quorums.isMajority(
+        nomineeIds.stream().filter(completeIds::contains).count(), nomineeIds.size());
   }
 
   /** Tells whether too few archive members sync, apart from those with {@code evictedIds}. */
