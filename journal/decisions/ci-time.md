@@ -49,3 +49,9 @@ Installing the check tools needed root, and Debian's `prometheus` starts a serve
 their missing dependencies, to the user's cache directory, on one code path for every user. Chromium and promtool took 10 s as `nobody`.
 A minimal Debian 12 took 85 s as root, with the installation of Maven, npm, GCC and Python, which depend on absolute paths.
 Debian 12 has neither JDK 25 nor Node.js 20, so those two remain prerequisites.
+
+## Test classes in several JVMs
+
+The checks had grown to 29 minutes on 32 cores, most of it tests on real time that ran one after another and mostly waited. Surefire now forks one JVM for every eight cores
+in those modules, so two cores still get one. The simulator keeps one JVM with its threads. Running whole modules in parallel was not tried: Maven orders them by their dependencies,
+and the longest two depend on nearly all others.
