@@ -37,3 +37,21 @@ The median also keeps a starved third from raising the target delay.
 
 The large sender pays with a third of its rate, while others send. Alone, it is the median sender, and gets the longer target delay.
 Priority for small runs in the transport was rejected on paper: a slot orders the large block first, and every later message waits for it anyway.
+
+## On 32 cores
+
+Single runs of the scenario files, cut short, with the leader's credit logged each second.
+
+| Run | Result |
+| --- | --- |
+| `starved_hosts`, first fault | The full rate. The p99 was 61 ms in the fault, and 56 outside. Both hosts were demoted in 0.2 s, and the window never filled |
+| `starved_open` | 362,000 to 401,000/s in the burst, with a p50 of 38 to 57 ms. The p99 in the fault was 167 ms, and 66 outside |
+| `overload`, with 6% steal time | 339,000 to 436,000/s, and 244,000 in the second after the leading delegate's crash. Goodput was 0.66 |
+
+## Open
+
+- **The goodput of `overload` is 0.66, against an aim of 0.8.** Its lowest 2 s are those of the takeover. The members used about 26 of 32 cores, and the window stayed at 28 to 41 MB,
+  of which rarely more than two thirds was ordered. So I expect the gain in a shorter takeover, not in the window; no run has tested that.
+- **Laggards still claim a share.** In `starved_open`, the queues of their senders filled the window in about a third of the samples, and the share fell from about 20 MB to 3.5.
+  No healthy sender needed more there. One that sends a large part of the load, beside many backlogged laggards, would be throttled.
+  Ignoring their demand is unsafe, because each could then use a whole share. A second share for late senders would fix it.

@@ -14,9 +14,6 @@ public interface ResponseTimes {
   Service<ResponseTimes, Service.None, Events> SERVICE =
       Service.of(ResponseTimes.class, Service.None.class, Events.class);
 
-  /** Returns the response time of {@code node}, or 0 if it is not measured. */
-  long getNanos(Peer node);
-
   /** Returns the median node's response time, or 0. Other nodes have it from the leader. */
   long getMedianNanos();
 

@@ -93,11 +93,6 @@ public final class ResponseMonitor implements ResponseTimes, Group.Events {
   }
 
   @Override
-  public long getNanos(Peer node) {
-    return table.findResponses(node).map(NodeResponses::getResponseNanos).orElse(0L);
-  }
-
-  @Override
   public long getMedianNanos() {
     return table.getMedianNanos();
   }

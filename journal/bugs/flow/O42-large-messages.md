@@ -1,0 +1,9 @@
+# Quiet senders waited behind large messages
+
+**How it showed.** Beside a sender that overloaded the links with 1 MiB messages, the quiet senders' median rose from 11 ms to 250 or 300.
+
+**Cause.** The target delay followed a latency that was weighted by bytes, and so rose to 500 ms.
+
+**Fix.** It follows the median sender: see [the pace](../../decisions/pace.md#large-messages-o42).
+
+**Tests.** `CreditControllerTest.targetDelayFollowsTheMedianSender`. The cost model shares a link evenly among connections, and showed medians of only 16 to 121 ms before the fix.
