@@ -1,6 +1,5 @@
 package org.baton.core.member.history;
 
-import org.baton.core.timing.TimingConfig;
 import java.io.DataOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -80,7 +80,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             this::prepareExport);
 
     transfer.setSilenceTimeout(TimingConfig.DEFAULT.toleratedPauseNanos());
- backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
+    backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
     proxyClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
 
     worker = new EntryWorker(local.platform(), protocolExecutor);

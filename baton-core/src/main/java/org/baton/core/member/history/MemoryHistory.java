@@ -84,8 +84,8 @@ public final class MemoryHistory implements HistoryStore {
   }
 
   /**
-   * Selects the long keepers among the voters, on distinct hosts if possible. A takeover does not change them. They
-   * are rarely delegates, whose copying would delay the turns of their node.
+   * Selects the long keepers among the voters, on distinct hosts if possible. A takeover does not
+   * change them. They are rarely delegates, whose copying would delay the turns of their node.
    */
   static Set<Long> selectLongKeeperIds(Membership membership) {
     Set<String> hosts = new HashSet<>();
@@ -134,7 +134,8 @@ public final class MemoryHistory implements HistoryStore {
     }
     while (!entriesBySlot.isEmpty()
         && (keptBytes > local.config().retentionBytes()
-            || (keptBytes > MIN_EXPIRY_BYTES && entriesBySlot.firstEntry().getValue().expiryNanos() < trafficNanos))) {
+            || (keptBytes > MIN_EXPIRY_BYTES
+                && entriesBySlot.firstEntry().getValue().expiryNanos() < trafficNanos))) {
       removeOldestEntry();
     }
   }

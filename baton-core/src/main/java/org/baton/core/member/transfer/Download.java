@@ -118,7 +118,8 @@ final class Download {
   }
 
   boolean isStalled(long nowNanos) {
-    return nowNanos - progressNanos >= (reachable ? limits.stallTimeoutNanos() : limits.silenceTimeoutNanos());
+    return nowNanos - progressNanos
+        >= (reachable ? limits.stallTimeoutNanos() : limits.silenceTimeoutNanos());
   }
 
   void requestNewChunks(Channel<ChunkTransfer.Control> channel) {

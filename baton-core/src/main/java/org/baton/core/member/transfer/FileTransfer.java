@@ -67,7 +67,7 @@ public final class FileTransfer<F> {
   private Function<F, Optional<CompletionStage<Snapshot>>> proxy = _ -> Optional.empty();
   private Function<F, Executor> exportExecutors;
   private long silenceTimeoutNanos = IDLE_TIMEOUT_NANOS;
- private long lastExportId;
+  private long lastExportId;
   private boolean closed;
 
   /**
