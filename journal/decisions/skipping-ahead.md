@@ -44,7 +44,8 @@ the same slot, and the group stopped, as `BUG_RELEASE_WHEN_DURABLE` predicts.
 | Guess | What happened |
 | --- | --- |
 | Five refusals are a good reason for a forced skip | With one live source among dead ones they took 4.5 s, and a removal missed its deadline. The rule is now 500 ms after the first refusal, and every other query goes to the node that probed last |
-| A needless skip is harmless | In the mild seed 25360 the leader's takeovers emptied its tail, three nodes skipped although others had their slots, and crashes then took the keepers. A node now asks its neighbors first |
+| A needless skip is harmless | In the mild seed 25360 three nodes skipped because the leader's tail was empty, although others had their slots, and crashes then took the keepers. A node now asks its neighbors first |
+| That was the cause of seed 25360 | The three still skipped, 3 s later. Their logs had 272 KiB, and an unchanged `SavedValue` may retain 32 times its size, so they could hold no block. A short log now renews those values |
 | A joiner may enter the view as soon as its admission is stable | A voter that was cut off for 1 s was evicted once the two older voters crashed, because no newer member had its gap. A joiner again waits 3 s for all nodes |
 | A leaver can always skip, so `LeaverSources` can go | Its members need the history, which new members lack. One rule on epochs is left, in `StableSlots.keepLastSource` |
 | A reader knows the keepers of its gap | Not those of the states that it skipped. Seeds 263 and 270 evicted a healthy member. It now asks every member last |

@@ -17,7 +17,6 @@ import org.baton.api.MemberConfig;
 import org.baton.api.Message;
 import org.baton.api.Snapshot;
 import org.baton.runtime.BatonRuntime;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -68,9 +67,6 @@ class LeavingClientTest extends SocketTestBase {
   }
 
   @Test
-  @KnownIssue(
-      value = "O26: a leaver stays in the view while it needs the archives, and cannot report",
-      failure = "Expecting all elements of: \\[Departure\\[.*reason=it lags by.*")
   void slowLeaverWithABacklogInTheArchivesIsNotEvicted() throws Exception {
     sendBacklog(RETENTION_BYTES);
 

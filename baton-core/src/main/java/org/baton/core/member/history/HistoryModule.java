@@ -19,6 +19,7 @@ import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -78,6 +79,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             MAX_UPLOAD_COUNT,
             this::prepareExport);
 
+    transfer.setSilenceTimeout(TimingConfig.DEFAULT.toleratedPauseNanos());
     backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
     proxyClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
 

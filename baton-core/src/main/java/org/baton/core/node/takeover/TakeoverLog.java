@@ -1,5 +1,6 @@
 package org.baton.core.node.takeover;
 
+import java.util.stream.LongStream;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -109,14 +110,16 @@ public final class TakeoverLog {
     if (!savedSlots.isEmpty()) {
       retainedPosition = Math.min(retainedPosition, sortedSlotPositions.first());
     }
-    long position = Math.min(retainedPosition, savedReplica.save(replica, retainedPosition));
-    position =
-        Math.min(position, savedState.save(modules.delivery().saveState(), retainedPosition));
-    position = Math.min(position, savedResults.save(results, retainedPosition));
+    boolean isShort = nodeLog.isCompactionDue();
     NodeSnapshot stable = snapshots.getStableSnapshot();
-    position = Math.min(position, stableState.save(stable.state(), retainedPosition));
-    position = Math.min(position, stableResults.save(stable.results(), retainedPosition));
-
+    long position =
+        LongStream.of(
+                savedReplica.save(replica, retainedPosition, isShort),
+                savedState.save(modules.delivery().saveState(), retainedPosition, isShort),
+                savedResults.save(results, retainedPosition, isShort),
+                stableState.save(stable.state(), retainedPosition, isShort),
+                stableResults.save(stable.results(), retainedPosition, isShort))
+            .reduce(retainedPosition, Math::min);
     writer.setCheckpoint(position);
     return position;
   }
