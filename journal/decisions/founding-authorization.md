@@ -57,6 +57,7 @@ The scripts that showed these bugs were written for 0.3.0, and run on this relea
 | `known_20_emptied_directory_blocks_restart` (L13) | A wait passes if the log names the force, and no restart has happened |
 | `python_send_before_refused_is_handled` (W18) | If the early send raises `UnhandledRefusalError`, it follows the handling of the events. The verdict is unchanged |
 | `case_81_large_messages_beside_small` (O42) | Clears the refusals before its baseline, because the founder refuses sends while it is alone |
+| `InterruptingGateway` (H6), `swap_in_first_view_deadlocks` (H13), `close_on_interrupted_thread` (O7) | Their only member sends or restarts alone, so it sets `archiveMembers(1)`. `ApiGateway` does that with `-DoneArchive=true` |
 | `stale_bookmark_skips_messages` (L7) | Finds the rebuilt archive by `*_000000002[m-]*.snapshot`, and the copied segment by its first index |
 | `stale_load_failure` (W3) | The group is memory-only, and 4 MiB are freed before each restart. No verdict unless each restarted member logs `cannot load release1` |
 | `full_disk_raises_no_alert` (W6) | Snapshots have 1 MiB of padding, and 512 KiB stay free |

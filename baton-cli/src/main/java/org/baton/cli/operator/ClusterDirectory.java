@@ -116,6 +116,9 @@ final class ClusterDirectory {
 
   /** Returns empty until the member has joined. */
   Optional<String> readAddress(MemberProcess member) throws IOException {
+    if (Files.notExists(getOutputFile(member.name()))) {
+      return Optional.empty();
+    }
     // The JVM also prints its own warnings to standard output.
     return Files.readString(getOutputFile(member.name()))
         .lines()
