@@ -3,6 +3,7 @@ package org.baton.cli.operator;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -200,16 +201,16 @@ public final class ClusterCommand {
     /** Returns whether all processes have ended. A group without a majority cannot shut down. */
     private boolean shutDownGroup(List<MemberProcess> processes)
         throws IOException, InterruptedException {
-      List<String> addresses = directory.readAddresses();
-      if (addresses.isEmpty()) {
-        return false;
-      }
-      Credentials operator =
-          Credentials.inDirectory(directory.getCredentialsDirectory(), Role.OPERATOR.toString());
       try {
+        List<String> addresses = directory.readAddresses();
+        if (addresses.isEmpty()) {
+          return false;
+        }
+        Credentials operator =
+            Credentials.inDirectory(directory.getCredentialsDirectory(), Role.OPERATOR.toString());
         new AdminClient(addresses, ClusterDirectory.GROUP, Optional.of(operator))
             .shutDownGroup(STOP_TIMEOUT);
-      } catch (AdminClient.UnavailableException | IllegalArgumentException _) {
+      } catch (AdminClient.UnavailableException | NoSuchFileException | IllegalArgumentException _) {
         return false;
       }
       return awaitExit(processes);
