@@ -210,7 +210,9 @@ public final class ClusterCommand {
             Credentials.inDirectory(directory.getCredentialsDirectory(), Role.OPERATOR.toString());
         new AdminClient(addresses, ClusterDirectory.GROUP, Optional.of(operator))
             .shutDownGroup(STOP_TIMEOUT);
-      } catch (AdminClient.UnavailableException | NoSuchFileException | IllegalArgumentException _) {
+      } catch (AdminClient.UnavailableException
+          | NoSuchFileException
+          | IllegalArgumentException _) {
         return false;
       }
       return awaitExit(processes);
