@@ -144,6 +144,11 @@ class CatchUpTest {
                   observers.stream()
                       .allMatch(it -> it.getApplication().getLastIndex() > orderedIndex + 500),
               TIMEOUT);
+          if (!isWithinTail) {
+            assertThat(awaitTermination(cluster, laggard).cause())
+                .isEqualTo(Termination.Cause.EVICTED);
+            assertThat(observers).allMatch(SimulatedMember::isActive);
+          }
         });
   }
 

@@ -55,6 +55,15 @@ final class FinalDeliveryTest {
     assertDeliversBacklog(RestartScripts.createSettings(3), 2, 8 << 20);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  @KnownIssue(
+      value = "O22: an evicted member does not fetch the backlog that its node's log has overrun",
+      failure = "expected: \\d{4}L but was: \\d{1,3}L")
+  void evictedMemberOfAMemoryOnlyGroupDeliversABacklogThatExceedsTheLog(int memberIndex) {
+    assertDeliversBacklog(ClusterSettings.of(3), memberIndex, 8 << 20);
+  }
+
   private static void assertDeliversBacklog(
       ClusterSettings settings, int memberIndex, long logBytes) {
     Scripts.assertPasses(

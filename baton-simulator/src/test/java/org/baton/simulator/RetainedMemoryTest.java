@@ -282,14 +282,17 @@ class RetainedMemoryTest {
         });
   }
 
-  @Test
-  void laggingNodeSkipsAheadBeforeTheHeapOfAnotherIsFull() {
+  @ParameterizedTest(name = "all heaps are small: {0}")
+  @ValueSource(booleans = {false, true})
+  void laggingNodeSkipsAheadBeforeTheHeapOfAnotherIsFull(boolean areAllHeapsSmall) {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(3),
         cluster -> {
           cluster.forbidEvictions();
-          cluster.getMembers().forEach(it -> it.getProcess().setMaxHeapBytes(4 << 20));
+          cluster.getMembers().stream()
+              .filter(it -> areAllHeapsSmall || it.getIndex() == 1)
+              .forEach(it -> it.getProcess().setMaxHeapBytes(4 << 20));
           Peer laggard = cluster.getMembers().getLast().getSelf();
           cluster.getWorkload().start(Workload.Settings.steady(200));
           var network = cluster.getWorld().getNetwork();

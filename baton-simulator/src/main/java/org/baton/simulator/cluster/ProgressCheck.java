@@ -93,9 +93,10 @@ public final class ProgressCheck {
   }
 
   private boolean isShutDown() {
-    return cluster.getMembers().stream()
-        .map(member -> member.getApplication().getTermination())
-        .allMatch(it -> it != null && it.cause() == Termination.Cause.SHUT_DOWN);
+    return cluster.getIncarnations().stream().anyMatch(SimulatedMember::hasRequestedShutdown)
+        && cluster.getMembers().stream()
+            .map(member -> member.getApplication().getTermination())
+            .allMatch(it -> it != null && it.cause() == Termination.Cause.SHUT_DOWN);
   }
 
   private boolean hasLastMemberLeft() {

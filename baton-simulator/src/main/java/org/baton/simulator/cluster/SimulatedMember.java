@@ -56,6 +56,7 @@ public final class SimulatedMember {
   private List<SwapRecord> listedSwaps = List.of();
   private long sentSequence;
   private boolean leaving;
+  private boolean hasRequestedShutdown;
 
   SimulatedMember(Cluster cluster, int nodeIndex, Peer self, MemberConfig config, StartMode mode) {
     seeds = config.seeds();
@@ -157,7 +158,12 @@ public final class SimulatedMember {
   }
 
   public CompletableFuture<Long> shutDownGroup() {
+    hasRequestedShutdown = true;
     return member.shutDownGroup();
+  }
+
+  boolean hasRequestedShutdown() {
+    return hasRequestedShutdown;
   }
 
   public CompletableFuture<Restart> forceRestart() {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.baton.api.Member;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
+import org.baton.api.Restart;
 import org.baton.checker.Invariant;
 import org.baton.core.state.ViewRecord;
 import org.baton.simulator.cluster.AnswerPoller;
@@ -305,10 +306,27 @@ final class ArchiveRun {
               founder -> {
                 cluster.getTotals().add("checks", "unsealed_view_is_forced", 1);
                 poller.ifPresent(AnswerPoller::stop);
-                faults.forceRestart(founder);
-                cluster.runUntil(this::startAllNodes, RESTART_TIMEOUT);
+                forceLosslessRestart(founder);
               });
     }
+  }
+
+  /** The checker excuses every loss in a forced restart, so this method checks the index. */
+  private void forceLosslessRestart(SimulatedMember founder) {
+    long expectedIndex = getLongestIndex(founder);
+    faults.forceRestart(founder);
+    cluster.runUntil(this::startAllNodes, RESTART_TIMEOUT);
+    long recoveredIndex =
+        founder.getStatus().archive().restart().map(Restart::recoveredIndex).orElse(-1L);
+    if (recoveredIndex < expectedIndex) {
+      throw cluster.abort(
+          Invariant.ACCEPTED_DELIVERED.getKey(),
+          "the force recovered index %d instead of %d".formatted(recoveredIndex, expectedIndex));
+    }
+  }
+
+  private static long getLongestIndex(SimulatedMember founder) {
+    return founder.getStatus().archive().pendingRestart().orElseThrow().longestIndex();
   }
 
   /**
@@ -316,7 +334,7 @@ final class ArchiveRun {
    * all of its messages.
    */
   private boolean isLosslessForceDue(SimulatedMember founder) {
-    long lastIndex = founder.getStatus().archive().pendingRestart().orElseThrow().longestIndex();
+    long lastIndex = getLongestIndex(founder);
     List<Peer> soleVoters =
         FaultyDirectory.findHighestRecord(cluster)
             .map(ViewRecord::addWitness)
