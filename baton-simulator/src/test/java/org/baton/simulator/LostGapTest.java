@@ -13,8 +13,8 @@ import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /**
- * Two of six applications lag by more than their members' memory. The other four members crash, each
- * after the removal of the previous one.
+ * Two of six applications lag by more than their members' memory. The other four members crash,
+ * each after the removal of the previous one.
  */
 final class LostGapTest {
   /** 6 MB/s. */
