@@ -1,7 +1,5 @@
 package org.baton.core.node.skip;
 
-import org.baton.core.node.repair.RepairSources;
-import org.baton.core.service.GroupLog;
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
@@ -13,7 +11,9 @@ import org.baton.api.Peer;
 import org.baton.core.node.block.RepairTail;
 import org.baton.core.node.repair.Pull;
 import org.baton.core.node.repair.PullScheduler;
+import org.baton.core.node.repair.RepairSources;
 import org.baton.core.service.Group;
+import org.baton.core.service.GroupLog;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
@@ -58,9 +58,9 @@ final class SnapshotTransfer {
   record Miss(long executedSlot) implements Message {}
 
   /** The sender retains everything that follows {@code executedSlot}. */
- record Hit(long executedSlot) implements Message {}
+  record Hit(long executedSlot) implements Message {}
 
- record PartRequest(long slotIndex, int offset) implements Message {}
+  record PartRequest(long slotIndex, int offset) implements Message {}
 
   record Part(long slotIndex, int offset, int totalBytes, byte[] bytes) implements Message {}
 
@@ -89,7 +89,7 @@ final class SnapshotTransfer {
 
   private final Clock clock;
   private final Group group;
- private final GroupLog log;
+  private final GroupLog log;
   private final RepairTail tail;
   private final Source ownSnapshot;
   private final Channel<Message> channel;
@@ -107,14 +107,14 @@ final class SnapshotTransfer {
   private @Nullable Peer missSource;
   private long missedSlot = -1;
   private long missNanos;
- private long hitSlot = -1;
+  private long hitSlot = -1;
   private int queryCount;
 
   SnapshotTransfer(ModuleContext context, RepairTail tail, Source ownSnapshot) {
     this.clock = context.require(Clock.SERVICE);
     this.group = context.require(Group.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
- this.tail = tail;
+    this.tail = tail;
     this.ownSnapshot = ownSnapshot;
     this.channel =
         new Channel<>(context, ChannelIds.NODE_SNAPSHOTS, Message.class, this::onMessage);
@@ -159,7 +159,8 @@ final class SnapshotTransfer {
     long executedSlot = group.getExecutedSlot();
     if (missSource != null
         && missedSlot == executedSlot
-        && clock.getNanos() - missNanos >= (hitSlot == executedSlot ? REPAIR_TIMEOUT_NANOS : MISS_TIMEOUT_NANOS)) {
+        && clock.getNanos() - missNanos
+            >= (hitSlot == executedSlot ? REPAIR_TIMEOUT_NANOS : MISS_TIMEOUT_NANOS)) {
       channel.send(missSource, new Query(executedSlot, false, true));
       missSource = null;
       return;
@@ -204,7 +205,9 @@ final class SnapshotTransfer {
     if (executedSlot != missedSlot && executedSlot == group.getExecutedSlot()) {
       missedSlot = executedSlot;
       missNanos = clock.getNanos();
-      channel.send(RepairSources.listNeighbors(requireNonNull(roster)), new Query(executedSlot, true, false));
+      channel.send(
+          RepairSources.listNeighbors(requireNonNull(roster)),
+          new Query(executedSlot, true, false));
     }
   }
 
@@ -219,9 +222,9 @@ final class SnapshotTransfer {
       sendPart(requester, upload, 0);
     } else if (isBeforeTail || !query.canRepair()) {
       channel.send(requester, new Miss(query.executedSlot()));
- } else {
- channel.send(requester, new Hit(query.executedSlot()));
- }
+    } else {
+      channel.send(requester, new Hit(query.executedSlot()));
+    }
   }
 
   private void sendPart(Peer requester, Upload upload, int offset) {

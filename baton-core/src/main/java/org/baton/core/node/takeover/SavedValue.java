@@ -18,9 +18,9 @@ final class SavedValue<T> {
   private static final int MAX_RETENTION_FACTOR = 32;
 
   /** In a short log, a repetition must still free more than it takes. */
- private static final int MIN_RETENTION_FACTOR = 2;
+  private static final int MIN_RETENTION_FACTOR = 2;
 
- private final LogWriter writer;
+  private final LogWriter writer;
   private final int recordType;
   private final Codec<T> codec;
   private @Nullable T value;
@@ -44,7 +44,8 @@ final class SavedValue<T> {
       value = latest;
       bytes = codec.encode(latest);
       position = writer.append(recordType, bytes);
-    } else if (retainedPosition - position > (long) (isLogShort ? MIN_RETENTION_FACTOR : MAX_RETENTION_FACTOR) * bytes.length) {
+    } else if (retainedPosition - position
+        > (long) (isLogShort ? MIN_RETENTION_FACTOR : MAX_RETENTION_FACTOR) * bytes.length) {
       position = writer.append(recordType, bytes);
     }
     return position;

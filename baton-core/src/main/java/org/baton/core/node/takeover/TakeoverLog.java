@@ -1,6 +1,5 @@
 package org.baton.core.node.takeover;
 
-import java.util.stream.LongStream;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.memory.LogWriter;
