@@ -62,7 +62,6 @@ class ClientTest(unittest.TestCase):
         faulthandler.dump_traceback_later(TIMEOUT_SECONDS)
         self.addCleanup(faulthandler.cancel_dump_traceback_later)
         self.group = self.enterContext(LocalGroup())
-        self.group.start_daemon("a", "--found", "--archive-members=1")
         self.replicas = []
         self.sent_payloads = []
         self.random = random.Random(1)
@@ -154,8 +153,13 @@ class ClientTest(unittest.TestCase):
         self.assertTrue(member.has_capacity(len(payload)))
 
     def test_replicas_stay_identical_through_joins_and_faults(self):
+        self.group.start_daemon("a", "--found", "--archive-members=4")
         first = self.add_replica("a")
         seed = f"--seed={first.member.peer.address}"
+        # A founder accepts nothing while it is alone.
+        self.group.start_daemon("d", seed)
+        self.add_replica("d")
+        self.wait_until(lambda: len(first.get_events(baton.View)[-1].members) == 2)
         self.send_messages(first, 2000, 200)
         self.send_messages(first, 1, 0)
         self.send_messages(first, 2, baton.MAX_MESSAGE_BYTES)
@@ -218,6 +222,7 @@ class ClientTest(unittest.TestCase):
             list(first.member)
 
     def test_documented_counter_restarts_from_the_archive(self):
+        self.group.start_daemon("a", "--found", "--archive-members=1")
         source = (DIRECTORY / "counter.py").read_text()
         guide = (DIRECTORY / "../../docs/local-socket.md").read_text()
         self.assertIn(source[source.index("total = 0") :], guide)

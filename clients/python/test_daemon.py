@@ -31,7 +31,11 @@ class ShutdownTest(unittest.TestCase):
         return members
 
     def receive_full_view(self, member):
-        receive_until(member, lambda it: isinstance(it, baton.View) and len(it.members) == 3)
+        # The member that restarts the group first receives the archived views and messages again.
+        receive_until(
+            member,
+            lambda it: isinstance(it, baton.View) and len(it.members) == 3 and member.has_joined,
+        )
 
     def test_daemons_exit_at_one_index_and_restart_without_a_force(self):
         group = self.enterContext(LocalGroup())
