@@ -115,3 +115,16 @@ We suspect the leaves, each of whose compressed runs becomes a block. The simula
 | Ways to decide that a peer is silent | 10 | `PeerLiveness`. Repair sources, resends and takeovers still time their own requests |
 | Definitions of a reachable majority | 6 | 1 |
 | Lines in those packages | 3,856 | 3,965, now with followers and relays, and without flow control |
+
+## The even partition at peak load, again
+
+An excerpt of `faults_at_peak.json` (32 members, 300,000 FIX messages/s offered, an even partition from 12 to 21 s) ran three times on each version, alternately, on 32 cores.
+
+| Version | Sends resume, s |
+| --- | --- |
+| 0.3.0 | 8.9, 8.9, 7.7 |
+| With the changes for slow hosts | 7.6, 10.5, 8.6 |
+
+**The limit of 2 s is still missed, and nothing improved.** Deliveries began 1 to 2 s after the partition had healed. The rest is the backlog: a new send waits behind
+its member's send buffer, which has filled during the lease of 3.5 s. That machine delivered only 190,000 to 290,000 messages/s, before the partition too, so the excerpt starts
+the partition with a backlog. We did not try backpressure after a shorter time without a majority, which would at most halve the backlog.

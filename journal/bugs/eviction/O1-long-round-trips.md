@@ -85,3 +85,9 @@ The leader's crash takes about 0.3 s + 10 R, because nobody can prepare a view b
 | Prepare the view in the opening slot | R | Still over 5 s at 600 ms, and a standby that only lacks a link to the leader would prepare views |
 | Count sync reports before they are ordered | R | A deposed leader could release a slot that the next archive members lack |
 | Announce the view with `CommitView` | R | The group could still depend on members that have left |
+
+## A crashed leader at exactly 400 ms (open)
+
+The removal is 20 ms late if the election needs a third round trip, because another node has the longer log and proposes the opening slot. Of 24 seeds, four missed
+the deadline before the changes for slow hosts, and one after them. Two steps each wait 100 ms for the window of undecided slots. Proposing the steps of a view change
+without that wait only moved the failure to another of the 24 seeds, so we did not keep it.

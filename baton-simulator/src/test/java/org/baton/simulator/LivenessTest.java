@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.baton.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -79,6 +80,31 @@ final class LivenessTest {
           }
 
           assertThat(Scripts.isRemoved(cluster, members.get(2))).isTrue();
+        });
+  }
+
+  /** At most two of the eight survivors are paused at a time. */
+  @Test
+  @KnownIssue(
+      value = "O1: each new leader pauses before it has committed the view",
+      failure = "\\[the crashed member is removed\\] .*")
+  void removesACrashWithin5SecondsWhilePausesKeepChangingTheLeader() {
+    Scripts.assertPasses(
+        9,
+        cluster -> {
+          Scripts.setRoundTrip(cluster, Duration.ofMillis(100));
+          SimulatedMember crashed = Scripts.getLeader(cluster);
+          cluster.getFaults().crash(crashed, true);
+          for (int millis = 0; millis < 5000; millis += 10) {
+            cluster.listCoordinators().stream()
+                .findFirst()
+                .filter(leader -> !leader.getProcess().isPaused())
+                .ifPresent(leader -> cluster.getFaults().pause(leader, Duration.ofMillis(900)));
+            assertThat(cluster.listRunning().stream().filter(it -> it.getProcess().isPaused())).hasSizeLessThan(3);
+            cluster.runFor(Duration.ofMillis(10));
+          }
+
+          assertThat(Scripts.isRemoved(cluster, crashed)).as("the crashed member is removed").isTrue();
         });
   }
 

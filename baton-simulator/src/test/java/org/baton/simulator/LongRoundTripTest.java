@@ -46,7 +46,7 @@ final class LongRoundTripTest {
 
   /** In these runs, the leader's last decision reaches the standbys only by repair. */
   @ParameterizedTest
-  @ValueSource(longs = {4, 5, 9, 15})
+  @ValueSource(longs = {4, 5, 9})
   void removesACrashedLeaderWhoseLastDecisionArrivesLate(long seed) {
     runScript(
         seed,
@@ -55,6 +55,17 @@ final class LongRoundTripTest {
           cluster.runFor(Duration.ofMillis(37 * (seed - 1)));
           assertRemovedInTime(cluster, Scripts.getLeader(cluster));
         });
+  }
+
+  /** The timing decides which seeds fail, so this runs until one does. */
+  @Test
+  @KnownIssue(
+      value = "O1: an election takes a third round trip if another node has a longer log",
+      failure = "timeout of PT5S for: removal of the crashed member")
+  void removesACrashedLeaderAtEveryPhaseOfItsSlots() {
+    for (long seed = 15; seed < 135; seed++) {
+      removesACrashedLeaderWhoseLastDecisionArrivesLate(seed);
+    }
   }
 
   @ParameterizedTest

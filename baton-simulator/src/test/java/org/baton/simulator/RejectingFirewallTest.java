@@ -49,6 +49,23 @@ final class RejectingFirewallTest {
         });
   }
 
+  /** Member 6 has a container of its own, and so is a second node of the host. */
+  @Test
+  void firewallWithinOneHostEvictsOnlyAfterATolerablePause() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(8).withHostCount(1),
+        cluster -> {
+          SimulatedMember separate = cluster.getMembers().get(6);
+          cluster.getFaults().pause(separate, Duration.ofMillis(700));
+          cluster.getFaults().rejectConnections(separate, Duration.ofSeconds(3));
+          cluster.runFor(Duration.ofMillis(1450));
+          assertThat(Scripts.isRemoved(cluster, separate)).isFalse();
+
+          Scripts.awaitCondition(cluster, () -> Scripts.isRemoved(cluster, separate), Duration.ofSeconds(1));
+        });
+  }
+
   @Test
   void demotesADeadProcessAtOnceAndRemovesItBeforeASilentOne() {
     Scripts.assertPasses(

@@ -18,7 +18,6 @@ import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.schedule.Profile;
 import org.baton.simulator.schedule.RandomRun;
 import org.baton.simulator.schedule.RunSettings;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,31 +49,9 @@ final class SeedTest {
 
   /** LaggingEpochTest and RestartTest have scripts for the bugs that these seeds once found. */
   @ParameterizedTest
-  @CsvSource({"6777, false", "42, true", "93, true", "4062, true", "17028, true"})
+  @CsvSource({"6777, false", "42, true", "93, true", "4062, true", "17028, true", "3010106, false", "3013056, false"})
   void furtherSampleSeedPasses(long seed, boolean hasArchive) {
     assertSeedPasses(seed, 0, hasArchive);
-  }
-
-  @Test
-  @KnownIssue(
-      value = "O1: the removal is 31 ms late while pauses keep changing the leader",
-      failure =
-          "Expecting empty but was: "
-              + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
-  void crashIsRemovedInTimeWhileTheLeaderKeepsChanging() {
-    assertThat(RandomRun.run(3_010_106, 0, null).violations()).isEmpty();
-  }
-
-  @Test
-  @KnownIssue(
-      value = "O3: a firewall's resets between the nodes of one host evict running members",
-      failure =
-          "Expecting empty but was: "
-              + "\\[((crash_removal_within_5_s: [^,]* after a pause of at most 1 s|"
-              + "no_false_eviction: [^,]*, [^,]*, [^,]*EVICTED, "
-              + "detail=its address refuses connections, [^,]*)(, )?)+\\]")
-  void resetsWithinOneHostEvictNobody() {
-    assertThat(RandomRun.run(3_013_056, 0, null).violations()).isEmpty();
   }
 
   @Test

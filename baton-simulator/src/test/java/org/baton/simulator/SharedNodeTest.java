@@ -25,7 +25,6 @@ import org.baton.simulator.cluster.Milestone;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes with several members, whose delegates keep running. */
@@ -170,8 +169,8 @@ class SharedNodeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, silent", "12, discarded the log"})
-  void followerLearnsOfItsEvictionAfterAPause(int pauseSeconds, String expectedReason) {
+  @ValueSource(ints = {4, 12})
+  void followerLearnsOfItsEvictionAfterAPause(int pauseSeconds) {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(4).withHostCount(1),
@@ -183,7 +182,7 @@ class SharedNodeTest {
 
           Termination termination = requireNonNull(follower.getApplication().getTermination());
           assertThat(termination.cause()).isEqualTo(Termination.Cause.EVICTED);
-          assertThat(termination.detail()).contains(expectedReason);
+          assertThat(termination.detail()).contains("silent to its node");
         });
   }
 
