@@ -1,6 +1,6 @@
 # Slow nodes become leaves
 
-The leader's own test, the sole accuser's rule and the timeout's estimator below have been replaced by [response times](response-times.md).
+The leader's own test and the sole accuser's rule below have been replaced by [response times](response-times.md). The timeout's estimator now applies only while senders are throttled.
 
 ## Problem
 

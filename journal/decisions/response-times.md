@@ -8,7 +8,7 @@ a standby's lag of 1.5 s, the sole accuser of a healthy parent, and the estimato
 
 ## Design
 
-Each coordinator measures a response time per node, and compares it with the median ([the rules](../../docs/failures.md#slow-nodes)). It replaces all five rules.
+Each coordinator measures a response time per node, and compares it with the median ([the rules](../../docs/failures.md#slow-nodes)). It replaces all five rules, except that the last still applies while senders are throttled.
 The leaves stay as the fast path: a paused relay must be routed around in 50 ms, and no statistic over probes is that fast.
 
 | Option | Why not |
@@ -50,6 +50,17 @@ But when all hosts paused together, each standby resigned in turn. Now every nod
 
 **A leaf should stay one for 2 s.** Each collection then cost a relay for 2 s, a third of the nodes were always leaves, and the fuller links made more. With 240 ms alone, the first row above had 54 to 65 ms.
 The long hold now belongs to the demotion.
+
+**The median also covers saturated links.** In `ExemptBurstTest`, 20 nodes fill links of 4 MB/s. The blocks come in bursts, between which the median falls to 0.7 ms, and the nodes
+at the ends of the trees then look slow. Each demotion and leaf lowered the capacity, and made the next. The figures above predate this correction. Time for the burst, with two or four seeds:
+
+| Rules while senders are throttled | Seconds |
+| --- | --- |
+| Before the response times | 14.1 to 14.6 |
+| The median alone | Over 25 |
+| The former relay timeout | Over 19 |
+| That, and a tenth at most are demoted | 15.4, and over 19 |
+| That timeout, and only nodes with late timers or a lag of 720 ms are demoted | 13.8 to 14.0 |
 
 **Two thirds of the probes suffice.** A host that is stopped for a third of the time would never be slow.
 

@@ -72,6 +72,7 @@ class DelayedLinkLeafTest {
     sendForOneSecond(cluster);
 
     assertThat(cluster.sumCounter("leaves_named")).isGreaterThan(namedCount);
+    sendForOneSecond(cluster);
     assertThat(Scripts.getLeader(cluster).getStatus().roles().demoted())
         .containsExactly(cluster.getMembers().get(SLOW_HOST_INDEX).getSelf());
   }

@@ -23,6 +23,9 @@ public interface ResponseTimes {
   /** Returns for how long {@code node} has kept being that slow, or 0. */
   long getSlowNanos(Peer node);
 
+  /** Tells whether over a quarter of the recent timers of {@code node} were late. */
+  boolean hasLateTimers(Peer node);
+
   /** On a standby, tells whether all standbys that are not slow themselves find the leader slow. */
   boolean isLeaderSlow();
 

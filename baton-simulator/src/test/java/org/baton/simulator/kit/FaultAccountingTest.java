@@ -191,25 +191,25 @@ final class FaultAccountingTest {
         });
   }
 
-  @Test
-  void orderModuleThatStopsInEachInstanceIsRolledBackBesideADistantVoter() {
+  /** One distant voter is demoted, and then excuses no miss. Two are the majority, and stay. */
+  @ParameterizedTest
+  @CsvSource({"1, although the members were responsive", "2, slower than usual"})
+  void orderModuleThatStopsInEachInstanceIsRolledBackBesideADistantVoter(
+      int distantCount, String expectedReason) {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(3).withHostCount(3),
         cluster -> {
           List<ModuleSpec> founding = getModules(cluster);
-          cluster
-              .getFaults()
-              .delay(
-                  cluster.listCoordinators().getLast(),
-                  Duration.ofMillis(40),
-                  Duration.ofMinutes(1));
+          for (SimulatedMember voter : cluster.listCoordinators().subList(3 - distantCount, 3)) {
+            cluster.getFaults().delay(voter, Duration.ofMillis(40), Duration.ofMinutes(1));
+          }
           installUntilOnset(cluster, FaultyModule.STOPS_ORDERING, 1);
 
           Scripts.awaitCondition(
               cluster, () -> getModules(cluster).equals(founding), Duration.ofSeconds(45));
           assertThat(Scripts.getLeader(cluster).getStatus().swaps().getLast().reason())
-              .contains("slower than usual");
+              .contains(expectedReason);
         });
   }
 

@@ -115,18 +115,26 @@ final class RolePolicy {
   }
 
   /** A slow standby is demoted in any case, because it would succeed the leader. */
-  private static List<Peer> selectSlowNodes(List<Peer> slowNodes, Roster roster) {
+  private List<Peer> selectSlowNodes(List<Peer> slowNodes, Roster roster) {
     List<Peer> selected = new ArrayList<>();
     long count = roster.getVoters().stream().filter(it -> !roster.isEligible(it)).count();
     for (Peer node : slowNodes) {
       if (roster.isEligible(node)
           && (roster.getCoordinators().contains(node)
-              || count < roster.getVoters().size() / VOTERS_PER_SLOW_NODE)) {
+              || (count < roster.getVoters().size() / VOTERS_PER_SLOW_NODE && !isExplainedByOverload(node)))) {
         selected.add(node);
         count++;
       }
     }
     return selected;
+  }
+
+  /**
+   * On saturated links some nodes always get their blocks last, and each demotion lowers the
+   * capacity. So an overload demotes only those that lack CPU time, or fall far behind.
+   */
+  private boolean isExplainedByOverload(Peer node) {
+    return flow.isThrottled() && !responses.hasLateTimers(node) && hasCaughtUp(node);
   }
 
   /** The probation is short while standbys or relays are scarce. */

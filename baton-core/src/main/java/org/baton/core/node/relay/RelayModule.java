@@ -2,6 +2,9 @@ package org.baton.core.node.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import org.baton.core.state.Command.Credit;
+import org.baton.core.state.Command;
+import org.baton.core.slot.ExecutedSlot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -93,12 +96,22 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   }
 
   @Override
+  public void onExecuted(ExecutedSlot slot) {
+    for (Command command : slot.getCommands()) {
+      if (command instanceof Credit credit) {
+        timeout.recordCredit(credit);
+      }
+    }
+  }
+
+  @Override
   public void onProposable() {
     pacer.onProposable();
   }
 
   @Override
   public void onSlot(long slotIndex, Peer source, boolean isRelayRequested) {
+    timeout.recordSlot(slotIndex);
     if (source.equals(self)) {
       proposer = self;
       lastProposedIndex = slotIndex;
@@ -120,6 +133,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
 
   @Override
   public void onDecided(long slotIndex) {
+    timeout.recordDecision(slotIndex);
     childMonitor.recordDecision(slotIndex);
     pacer.proposeIfDue();
     decisionSender.onDecided();
@@ -129,6 +143,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   @Override
   public void onRoundOpened() {
     lastProposedIndex = 0;
+    timeout.discardSample();
     voteReporter.reset();
     progressReporter.reset();
     childMonitor.reset();

@@ -23,6 +23,7 @@ final class NodeResponses {
   private static final class Sample {
     final long sentNanos;
     long responseNanos = UNANSWERED;
+    boolean isTimerLate;
 
     Sample(long sentNanos) {
       this.sentNanos = sentNanos;
@@ -48,11 +49,12 @@ final class NodeResponses {
   }
 
   /** An unanswered earlier probe was lost, and says nothing about the node's speed. */
-  void recordAnswer(long sentNanos, long responseNanos) {
+  void recordAnswer(long sentNanos, long responseNanos, long timerDelayNanos) {
     samples.removeIf(it -> it.sentNanos < sentNanos && it.responseNanos == UNANSWERED);
     for (Sample sample : samples) {
       if (sample.sentNanos == sentNanos) {
         sample.responseNanos = Math.min(sample.responseNanos, responseNanos);
+        sample.isTimerLate = timerDelayNanos > ResponseTable.TOLERANCE_NANOS;
       }
     }
   }
@@ -67,6 +69,10 @@ final class NodeResponses {
             .toArray();
     int index = nanos.length - 1 - SAMPLE_COUNT / 4;
     responseNanos = index < 0 ? 0 : nanos[index];
+  }
+
+  boolean hasLateTimers() {
+    return 4 * samples.stream().filter(it -> it.isTimerLate).count() > samples.size();
   }
 
   long getResponseNanos() {

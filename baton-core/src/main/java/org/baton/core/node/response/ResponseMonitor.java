@@ -108,6 +108,11 @@ public final class ResponseMonitor implements ResponseTimes, Group.Events {
   }
 
   @Override
+  public boolean hasLateTimers(Peer node) {
+    return table.findResponses(node).filter(NodeResponses::hasLateTimers).isPresent();
+  }
+
+  @Override
   public boolean isLeaderSlow() {
     List<Peer> slowNodes = listSlowNodes();
     Peer leader = requireNonNull(roster).getLeader();
@@ -226,7 +231,7 @@ public final class ResponseMonitor implements ResponseTimes, Group.Events {
       }
       case Answer(long sentNanos, long timerDelayNanos) -> {
         long responseNanos = Math.max(clock.getNanos() - sentNanos, timerDelayNanos);
-        table.findResponses(source).ifPresent(it -> it.recordAnswer(sentNanos, responseNanos));
+        table.findResponses(source).ifPresent(it -> it.recordAnswer(sentNanos, responseNanos, timerDelayNanos));
       }
     }
   }

@@ -25,7 +25,7 @@ final class ResponseTable {
   private static final int MEDIAN_FACTOR = 3;
 
   /** A difference of this size delays nobody noticeably. */
-  private static final long TOLERANCE_NANOS = MILLISECONDS.toNanos(2);
+  static final long TOLERANCE_NANOS = MILLISECONDS.toNanos(2);
 
   private final Peer self;
   private final Map<Peer, NodeResponses> responses = new LinkedHashMap<>();
