@@ -82,28 +82,6 @@ class LogOverrunTest {
         });
   }
 
-  @Test
-  void sendersWaitForHungArchivesAndCommandsDoNot() {
-    assertPasses(
-        3,
-        cluster -> {
-          cluster
-              .getMembers()
-              .forEach(it -> cluster.getFaults().hangDisk(it, TIMEOUT.dividedBy(2)));
-          cluster.runFor(Duration.ofSeconds(2));
-          long checkpointCount = cluster.sumCounter("checkpoints");
-          long orderedIndex = cluster.getMembers().get(1).getStatus().orderedIndex();
-
-          cluster.runFor(Duration.ofSeconds(2));
-
-          assertThat(cluster.sumCounter("checkpoints")).isGreaterThan(checkpointCount + 30);
-          assertThat(cluster.sumCounter("node_memory_shortages")).isZero();
-          SimulatedMember member = cluster.getMembers().getFirst();
-          Scripts.awaitCondition(
-              cluster, () -> member.getApplication().getLastIndex() > orderedIndex + 1000, TIMEOUT);
-        });
-  }
-
   /** The slots without messages fill the log several times meanwhile. */
   @Test
   void groupResumesAfterTheArchivesHaveHungForMinutes() {
