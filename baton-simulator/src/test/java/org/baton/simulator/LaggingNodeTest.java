@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.baton.api.Termination;
 import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
-import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,7 +104,9 @@ class LaggingNodeTest {
   @CsvSource({"false, 2", "true, 2", "true, 300"})
   void minorityMayCrashRightAfterTheEvictionOfASource(boolean hasArchive, int roundTripMillis) {
     ClusterSettings settings = ClusterSettings.of(4);
-    Consumer<Cluster> script =
+    Scripts.assertPasses(
+        1,
+        hasArchive ? settings.withArchive(new ClusterSettings.Archive(7, 8 << 20)) : settings,
         cluster -> {
           List<SimulatedMember> sources = cluster.listCoordinators();
           SimulatedMember laggard = Scripts.listOrdinary(cluster).getFirst();
@@ -136,25 +135,7 @@ class LaggingNodeTest {
           long sequence = observer.send(new byte[100]);
           Scripts.awaitCondition(
               cluster, () -> observer.getAcceptedSequence() >= sequence, Duration.ofSeconds(30));
-        };
-
-    Outcome outcome =
-        new Simulation(
-                1,
-                hasArchive
-                    ? settings.withArchive(new ClusterSettings.Archive(7, 8 << 20))
-                    : settings,
-                null)
-            .run(Scripts.addLoad(script));
-
-    // Without an archive, nobody has the laggard's gap. It votes, but delivers no view until its
-    // eviction.
-    assertThat(outcome.violations())
-        .allMatch(
-            it ->
-                !hasArchive
-                    && it.detail().matches(".*; member 3#\\w+ installed a view without it: never"));
-    assertThat(outcome.totals().get("runs", "converged")).isEqualTo(1);
+        });
   }
 
   @Test

@@ -215,7 +215,8 @@ final class StackDriver implements Network.Receiver {
             modules.preparer().getPreparation().map(modules.archive()::restrictPreparation),
             modules.removal().getSettledEpoch(),
             modules.removal().getEntryEpoch(),
-            isDrained);
+            isDrained,
+            modules.history().hasLostGap());
     if (!latest.equals(details)) {
       details = latest;
       modules.node().submit(new NodeRequest.ReportChanged());

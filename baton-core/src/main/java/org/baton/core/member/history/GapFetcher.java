@@ -48,6 +48,7 @@ final class GapFetcher {
   private boolean isFetching;
   private boolean isFailing;
   private boolean hasWarned;
+  private boolean hasLostGap;
 
   /** When the first attempt for the next batch started. */
   private long firstAttemptNanos;
@@ -76,6 +77,10 @@ final class GapFetcher {
 
   void setGeneration(Generation value) {
     generation = value;
+  }
+
+  boolean hasLostGap() {
+    return hasLostGap;
   }
 
   /** Does nothing during a fetch, or unless the backlog needs a batch. */
@@ -140,6 +145,7 @@ final class GapFetcher {
   private void addBatch(CatchUpPort.Gap gap, List<HistoryEntry> entries) {
     isFailing = false;
     hasWarned = false;
+    hasLostGap = false;
     backoff.reset();
     fetchedMessages.add(entries.getLast().position().lastIndex() - gap.position().lastIndex());
     backlog.addEntries(entries);
@@ -154,6 +160,7 @@ final class GapFetcher {
   private void onFailure(CatchUpPort.Gap gap, HistoryFailure failure) {
     isFailing = true;
     long waitNanos = clock.getNanos() - firstAttemptNanos;
+    hasLostGap = failure == HistoryFailure.NOT_RETAINED && waitNanos > TIMING.toleratedPauseNanos();
     String problem =
         "the messages after index %d, because %s"
             .formatted(

@@ -14,10 +14,12 @@ import org.baton.core.member.service.OwnNode;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.FileTransfer.Priority;
 import org.baton.core.memory.NodeCache;
+import org.baton.core.service.MemberReport;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -77,6 +79,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             MAX_UPLOAD_COUNT,
             this::prepareExport);
 
+    transfer.setSilenceTimeout(TimingConfig.DEFAULT.toleratedPauseNanos());
     backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
     proxyClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
 
@@ -130,6 +133,11 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             retention::getAgeSeconds),
         new Backfill(context, local, protocolExecutor, retention, backfillClient, this::isSynced),
         new HistoryTrimmer(context, local, protocolExecutor, retention));
+  }
+
+  /** See {@link MemberReport.Details#hasLostGap}. */
+  public boolean hasLostGap() {
+    return fetcher.hasLostGap();
   }
 
   /** Frees the history in memory, and the spooled files. Called when the member terminates. */

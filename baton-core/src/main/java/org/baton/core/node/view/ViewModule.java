@@ -26,6 +26,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   private final GroupLog log;
   private final PeerLiveness liveness;
   private final NodeMembers ownMembers;
+
   private final StableSlots stableSlots;
   private final PendingJoiners joiners;
   private final OperatorEviction operatorEviction;
@@ -41,6 +42,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
     this.log = context.require(GroupLog.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.ownMembers = context.require(NodeMembers.SERVICE);
+
     this.stableSlots = new StableSlots(context);
     this.joiners = new PendingJoiners(clock);
     this.operatorEviction = new OperatorEviction(context);
@@ -101,6 +103,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
       log.submit(
           new Command.Checkpoint(
               stableSlots.computeStableSlot(state.membership()),
+              stableSlots.findMinConsumedSlot(state.membership()),
               ownMembers.getDelegateReport().details().settledEpoch(),
               !liveness.listSilentNodes().isEmpty()));
     }
