@@ -80,6 +80,9 @@ No member was evicted or overrun: a pause of 1 s just fits into the log at this 
 - The delegate's own member counted every slot as one with blocks, so in a long stall of the archives its pin grew with each checkpoint until the log had no chunk left.
   `LogOverrunTest.groupResumesAfterTheArchivesHaveHungForMinutes` found that after 938 s. A trickle of messages would do the same to every member, so ordering also waits after 1,000 undurable slots.
 - A terminated member's needs were ignored, because its node thread had stopped. Its application lost the backlog that it is promised (`FinalDeliveryTest`).
+- With logs from 256 KiB, 8 of 700 archive seeds ended a member with "no space for a record". There were three causes. An unchanged saved value held the log's start back by up to 32 times its size, also in a short log;
+  it is now appended again (3 of 6 seeds passed with a variant of that alone). The 1,000 slots did not bound the pinned range in bytes, so the leader now charges an estimate of the other records to the same third.
+  The rest had states of 23 to 46 KB, an eighth of their log. We estimate the largest real state at 2 MB, a thirtieth of the smallest real log, and the simulated logs now keep that ratio. A log that does run out of its reserve still ends its delegate.
 - By reading: `Baton.warmUp` runs two nodes in each process, which would have allocated 512 MiB for every member that starts. Their logs have 24 MiB.
 - By reading: a successor restored blocks that its predecessor had discarded, at positions that the followers had released. The published state now has the floor.
 

@@ -29,7 +29,8 @@ public final class RandomRun {
 
   private static final long SMALL_LOG_BYTES = 1536 << 10;
 
-  private static final int MIN_LOG_BYTES = 256 << 10;
+  /** Like the smallest real log, it takes 30 records of the largest state, here about 64 KiB. */
+  private static final int MIN_LOG_BYTES = 2 << 20;
 
   private RandomRun() {}
 

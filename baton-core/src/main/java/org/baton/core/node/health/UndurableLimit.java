@@ -25,8 +25,16 @@ public final class UndurableLimit implements Group.Events {
   /** The smallest log holds this. It stands for the limit of a node that has not reported yet. */
   private static final long MIN_LOG_LIMIT_BYTES = 16 << 20;
 
-  /** Members pin the undurable blocks as one range, with the records of all slots between them. */
+  /**
+   * Members pin the undurable blocks as one range, with the records of all slots between them. Each
+   * slot's records list the earlier undurable slots, so their number is limited too.
+   */
   private static final long MAX_UNDURABLE_SLOT_COUNT = 1000;
+
+  // Estimates of those records.
+  private static final long SLOT_BYTES = 1 << 10;
+  private static final long SLOT_BYTES_PER_MEMBER = 32;
+  private static final long STATE_BYTES_PER_MEMBER = 2 << 10;
 
   private final GroupLog log;
   private final Group group;
@@ -34,6 +42,11 @@ public final class UndurableLimit implements Group.Events {
   private final Statuses statuses;
   private @Nullable Roster roster;
   private long limitBytes = Long.MAX_VALUE;
+  private int memberCount;
+  private long lastDurableSlot;
+
+  /** The estimated size of the records other than blocks since the durable slot last advanced. */
+  private long controlBytes;
 
   /** Must be notified after the provider of {@link Archives}. */
   public UndurableLimit(ModuleContext context) {
@@ -47,7 +60,9 @@ public final class UndurableLimit implements Group.Events {
   public void onState(GroupState state, Roster newRoster) {
     roster = newRoster;
     limitBytes = computeLimitBytes(newRoster);
+    memberCount = state.membership().voters().size();
     limitOrdering();
+    controlBytes += STATE_BYTES_PER_MEMBER * (memberCount + state.membership().departures().size());
   }
 
   @Override
@@ -57,15 +72,20 @@ public final class UndurableLimit implements Group.Events {
 
   @Override
   public void onExecuted(ExecutedSlot slot) {
+    controlBytes += SLOT_BYTES + SLOT_BYTES_PER_MEMBER * memberCount;
     limitOrdering();
   }
 
   private void limitOrdering() {
     long durableSlot = archives.getDurablePoint().position().slotIndex();
+    if (durableSlot != lastDurableSlot) {
+      lastDurableSlot = durableSlot;
+      controlBytes = 0;
+    }
     long byteCount = limitBytes;
     if (byteCount < Long.MAX_VALUE) {
       boolean isStalled = group.getExecutedSlot() - durableSlot > MAX_UNDURABLE_SLOT_COUNT;
-      byteCount = isStalled ? 0 : byteCount - group.countExcessHeldBytes();
+      byteCount = isStalled ? 0 : byteCount - controlBytes - group.countExcessHeldBytes();
     }
 
     log.limitOrdering(LIMIT_ID, durableSlot, byteCount);
