@@ -138,15 +138,17 @@ class StreamGapTest {
     runScript(
         0,
         cluster -> {
-          List<SimulatedMember> keepers = listLongKeepers(cluster);
+          List<SimulatedMember> keepers = listFollowerKeepers(cluster);
           cluster.runFor(Duration.ofSeconds(3));
           assertThat(keepers)
               .allMatch(it -> it.getStatus().counters().get("history_memory_bytes") < LOG_BYTES);
           cluster.getFaults().crash(keepers.getFirst(), true);
-          keepers.subList(1, 3).forEach(it -> cluster.getFaults().pause(it, PAUSE));
+          List<SimulatedMember> paused = keepers.subList(1, keepers.size());
+ assertThat(paused).hasSizeGreaterThan(1);
+ paused.forEach(it -> cluster.getFaults().pause(it, PAUSE));
           cluster.runFor(PAUSE);
 
-          for (SimulatedMember keeper : keepers.subList(1, 3)) {
+          for (SimulatedMember keeper : paused) {
             awaitCatchUp(cluster, keeper);
             assertThat(countGaps(keeper)).isOne();
           }
@@ -167,13 +169,13 @@ class StreamGapTest {
     return leaver;
   }
 
-  /** They hold the most once an application has lagged for some seconds. */
-  private static List<SimulatedMember> listLongKeepers(Cluster cluster) {
-    cluster.getFaults().blockConsumer(Scripts.getLeader(cluster), Duration.ofMillis(4100));
-    cluster.runFor(Duration.ofSeconds(4));
-    return cluster.listActive().stream()
-        .sorted(Comparator.comparing(it -> -it.getStatus().counters().get("history_memory_bytes")))
-        .limit(3)
+  /** Returns the long keepers and the standbys. Only the delegates keep history besides them. */
+  private static List<SimulatedMember> listFollowerKeepers(Cluster cluster) {
+    cluster.getFaults().blockConsumer(Scripts.getLeader(cluster), PAUSE);
+    cluster.runFor(PAUSE);
+    List<SimulatedMember> delegates = cluster.listDelegates();
+    return listOthers(cluster, delegates).stream()
+        .filter(it -> it.getStatus().counters().get("history_memory_bytes") > 0)
         .toList();
   }
 

@@ -44,7 +44,7 @@ final class GapFetcher {
   private final Timer timer;
   private final Backoff backoff = new Backoff(TIMING.getGracePeriodNanos());
   private final Counters.Counter fetchedMessages;
-  private Generation generation = new Generation(0, 0);
+  private Generation generation = HistoryReader.MEMORY_ONLY;
   private boolean isFetching;
   private boolean isFailing;
   private boolean hasWarned;
@@ -168,9 +168,13 @@ final class GapFetcher {
                 failure == HistoryFailure.NOT_RETAINED
                     ? "the history no longer retains them"
                     : "no member that may hold them answers");
-    if (waitNanos > TIMING.getProgressTimeoutNanos() && backlog.isLeaveDeferred()) {
+    boolean isOverdue = waitNanos > TIMING.getProgressTimeoutNanos();
+    if (isOverdue && backlog.isLeaveDeferred()) {
       terminator.accept(
           new Termination(Termination.Cause.EVICTED, "it left, but has not received " + problem));
+    } else if (isOverdue && hasLostGap && generation.equals(HistoryReader.MEMORY_ONLY)) {
+      // The leader evicts nobody while most members lag, and no disk can bring these slots back.
+      terminator.accept(new Termination(Termination.Cause.EVICTED, "it cannot read " + problem));
     } else if (waitNanos > TIMING.toleratedPauseNanos() && !hasWarned) {
       hasWarned = true;
       LOG.warn("{} cannot read {}", self, problem);

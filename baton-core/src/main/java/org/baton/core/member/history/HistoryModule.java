@@ -50,6 +50,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final Clock clock;
   private final List<HistoryReader> readers = new ArrayList<>();
   private final GapFetcher fetcher;
+ private final KeeperBackfill keeperBackfill;
 
   private final Optional<DiskParts> diskParts;
   private List<Peer> sources = List.of();
@@ -106,7 +107,8 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             proxyClient,
             this::findProxy,
             terminator);
-    diskParts = retention.map(it -> createDiskParts(context, protocolExecutor, it));
+    keeperBackfill = new KeeperBackfill(context, memoryHistory, createReader(), worker);
+ diskParts = retention.map(it -> createDiskParts(context, protocolExecutor, it));
     backlog.limitMemory(
         this::getMaxBacklogBytes, () -> protocolExecutor.execute(fetcher::fetchNextBatch));
     context.subscribe(OwnNode.SERVICE, this);
@@ -160,6 +162,8 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
       backfillClient.setSources(sources.stream().filter(it -> !it.equals(local.self())).toList());
     }
     Durability durability = state.durability().orElse(null);
+    keeperBackfill.setLongKeeper(
+        durability == null && MemoryHistory.selectLongKeeperIds(state.membership()).contains(local.self().id()));
     if (durability != null && diskParts.isPresent()) {
       boolean isArchiving = state.isArchiving(local.self().id());
       fetcher.setGeneration(durability.identifyGeneration());

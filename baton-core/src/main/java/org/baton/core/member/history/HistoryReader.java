@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * thread uses it, for one read at a time.
  */
 public final class HistoryReader {
-  static final int MAX_BATCH_BYTES = 4 << 20;
+  /** Stands for the generation of a memory-only group. */
+ public static final Generation MEMORY_ONLY = new Generation(0, 0);
+
+ static final int MAX_BATCH_BYTES = 4 << 20;
 
   /** A batch takes at most about this many times its limit once it is decompressed. */
   static final int MAX_EXPANSION = 4;
@@ -66,6 +69,7 @@ public final class HistoryReader {
   private boolean wasEnlarged;
 
   private int readAheadCount = 1;
+ private volatile boolean decompresses = true;
 
   /** The consecutive batches that nobody has taken yet. */
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
@@ -73,8 +77,8 @@ public final class HistoryReader {
   /** What follows {@link #batches}. Null ends the reading ahead. */
   private @Nullable HistoryStart nextStart;
 
-  private Generation generation = new Generation(0, 0);
-  private long lastSlot;
+  private Generation generation = MEMORY_ONLY;
+ private long lastSlot;
   private boolean isDownloading;
   private @Nullable Callbacks callbacks;
 
@@ -91,7 +95,12 @@ public final class HistoryReader {
     client.setSources(sources);
   }
 
-  void resetBatchSize() {
+  /** Leaves the blocks of later entries as their source has them. */
+ void disableDecompression() {
+ decompresses = false;
+ }
+
+ void resetBatchSize() {
     batchBytes = MIN_BATCH_BYTES;
   }
 
@@ -185,7 +194,7 @@ public final class HistoryReader {
         entries,
         () -> {
           try (reply) {
-            reply.readEntries(entries, allocator, (MAX_EXPANSION - 1L) * maxBatchBytes);
+            reply.readEntries(entries, allocator, decompresses ? (MAX_EXPANSION - 1L) * maxBatchBytes : 0);
           }
         },
         _ -> {

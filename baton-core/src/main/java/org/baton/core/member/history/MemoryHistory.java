@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import java.util.Optional;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -57,6 +58,9 @@ public final class MemoryHistory implements HistoryStore {
   private record KeptEntry(
       ArchivePosition previous, ArchivePosition position, ByteBuf bytes, long expiryNanos) {}
 
+  /** The slots after {@code afterSlot}, up to the archived {@code lastSlot}. */
+  record Hole(long afterSlot, long lastSlot) {}
+
   private final LocalMember local;
   private final BooleanSupplier isDelegate;
   private final TreeMap<Long, KeptEntry> entriesBySlot = new TreeMap<>();
@@ -65,6 +69,7 @@ public final class MemoryHistory implements HistoryStore {
   private boolean keepsShort;
   private long keptBytes;
   private long consumedSlot;
+ private long lastArchivedSlot;
 
   /** Until this time, the entries up to {@link #consumedSlot} stay. */
   private long holdEndNanos;
@@ -126,16 +131,16 @@ public final class MemoryHistory implements HistoryStore {
               .filter(it -> it.isDelegateOrStandby(selfId))
               .isPresent();
     }
-    long nowNanos = local.platform().nanoTime();
-    trafficNanos += Math.clamp(nowNanos - lastSlotNanos, 0, MAX_SLOT_NANOS);
+    lastArchivedSlot = entry.slot().getSlotIndex();
+ long nowNanos = local.platform().nanoTime();
+ trafficNanos += Math.clamp(nowNanos - lastSlotNanos, 0, MAX_SLOT_NANOS);
     lastSlotNanos = nowNanos;
     if (keepsLong || keepsShort || isDelegate.getAsBoolean()) {
-      keepEntry(previous, entry);
+      keepEntry(previous, entry.getPosition(), entry.toArchivedSlot());
     }
     while (!entriesBySlot.isEmpty()
         && (keptBytes > local.config().retentionBytes()
-            || (keptBytes > MIN_EXPIRY_BYTES
-                && entriesBySlot.firstEntry().getValue().expiryNanos() < trafficNanos))) {
+            || (!keepsLong && keptBytes > MIN_EXPIRY_BYTES && entriesBySlot.firstEntry().getValue().expiryNanos() < trafficNanos))) {
       removeOldestEntry();
     }
   }
@@ -154,15 +159,35 @@ public final class MemoryHistory implements HistoryStore {
     holdEndNanos += Math.max(local.platform().nanoTime() + durationNanos - holdEndNanos, 0);
   }
 
-  private void keepEntry(ArchivePosition previous, LogEntry entry) {
-    ArchivedSlot slot = entry.toArchivedSlot();
+  /** Returns the first unconsumed slots that this member lacks, unless it has no room for them. */
+  synchronized Optional<Hole> findHole() {
+    if (keptBytes > local.config().retentionBytes() / 4 * 3) {
+      return Optional.empty();
+    }
+    long afterSlot = consumedSlot;
+    for (KeptEntry entry : entriesBySlot.tailMap(consumedSlot, false).values()) {
+      if (entry.previous().slotIndex() > afterSlot) {
+        return Optional.of(new Hole(afterSlot, entry.previous().slotIndex()));
+      }
+      afterSlot = entry.position().slotIndex();
+    }
+    return lastArchivedSlot > afterSlot ? Optional.of(new Hole(afterSlot, lastArchivedSlot)) : Optional.empty();
+  }
+
+  /** Copies an entry of a {@link Hole}. */
+  synchronized void addCopy(HistoryEntry entry) {
+    if (!closed && !entriesBySlot.containsKey(entry.position().slotIndex())) {
+      keepEntry(entry.previous(), entry.position(), entry.slot());
+    }
+  }
+
+  private void keepEntry(ArchivePosition previous, ArchivePosition position, ArchivedSlot slot) {
     List<ByteBuffer> blocks = slot.listBlocks().stream().map(it -> it.sliceSmallestForm()).toList();
     ByteBuf bytes;
     try {
       // The allocator's pool reuses the memory of the removed entries.
       bytes =
-          EntryBatch.encodeEntry(
-              entry.getPosition(),
+          EntryBatch.encodeEntry(position,
               blocks,
               ByteBuffer.wrap(slot.encode()),
               local.platform().getNetwork().getAllocator());
@@ -176,8 +201,7 @@ public final class MemoryHistory implements HistoryStore {
 
     long expiryNanos = keepsLong ? Long.MAX_VALUE : trafficNanos + SHORT_RETENTION_NANOS;
     entriesBySlot.put(
-        entry.slot().getSlotIndex(),
-        new KeptEntry(previous, entry.getPosition(), bytes, expiryNanos));
+        position.slotIndex(), new KeptEntry(previous, position, bytes, expiryNanos));
     keptBytes += bytes.readableBytes();
   }
 
