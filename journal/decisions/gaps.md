@@ -46,6 +46,10 @@ Three mistakes, all found by simulations:
 - The long keepers were the standbys, so each takeover moved them, and a reader that had skipped those states did not know whom to ask. They are now independent of takeovers, and a reader asks all members of their nodes.
 - Joiners became long keepers and crashed. The reader waited 5 s for each silent one, and the 3 s of the only complete copy expired meanwhile. Long keepers are now voters, a silent source is left after 1 s, and nothing expires below 64 MiB.
 
+**Keepers that crash one by one** (L30, found by a model-run audit). A new keeper copied nothing, so four crashes, each after the previous removal, left two laggards whose gaps nobody had. A long keeper now copies
+the unconsumed slots that it lacks; `LostGapTest` fails without that. Crashes that outrun the copy still lose messages. A removal that waited for the copy would break its 5 s, and counting only members without gaps as survivors
+is a change of the quorum that we have not modelled. A member of a memory-only group now terminates once its gap has been denied for 10 s, so that such a group ends instead of hanging.
+
 ## Speed
 
 A host that was starved for 35 s at 300,000 messages/s must read 60 s of traffic in 25 s: 104 MB/s compressed, and 275 MB/s decompressed. The proxy sent each batch to each member over TLS, through temporary

@@ -1,5 +1,12 @@
 package org.baton.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import org.baton.core.platform.Network;
+import org.baton.simulator.cluster.Simulation;
+import org.baton.api.Termination;
+import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.ArrayList;
 import static org.baton.simulator.RestartScripts.listOthers;
 import static org.baton.simulator.Scripts.awaitCondition;
 
@@ -24,48 +31,58 @@ final class LostGapTest {
       ClusterSettings.of(6).withHostCount(6).withBuffers(2 << 20, 256 << 20);
 
   @Test
-  @KnownIssue(
-      value = "L30: a new keeper does not copy the history that laggards still need",
-      failure = "timeout of .* for: delivery of the accepted messages")
   void laggardsOfAMemoryOnlyGroupOutliveTheOtherMembers() {
-    assertLaggardsDeliverEverything(MEMORY_ONLY);
+    assertLaggardsDeliverEverything(MEMORY_ONLY, _ -> {});
+  }
+
+  @Test
+  @KnownIssue(
+      value = "L30: a removal does not wait until a new keeper has copied the history",
+      failure = "timeout of .* for: delivery of the accepted messages")
+  void laggardsOutliveMembersThatCrashBeforeAnyCopyArrives() {
+    assertLaggardsDeliverEverything(MEMORY_ONLY, LostGapTest::dropBulkFrames);
+  }
+
+  /** The first one to terminate ends the majority. */
+  @Test
+  void groupOfLaggardsWhoseGapsAreLostEnds() {
+    List<Termination> terminations = new ArrayList<>();
+    List<Boolean> majorities = new ArrayList<>();
+    new Simulation(1, MEMORY_ONLY, null)
+        .run(
+            cluster -> {
+              List<SimulatedMember> laggards = createBacklogs(cluster);
+              dropBulkFrames(cluster);
+              crashOneByOne(cluster, laggards);
+              cluster.runFor(Duration.ofSeconds(30));
+              for (SimulatedMember laggard : laggards) {
+                Optional.ofNullable(laggard.getApplication().getTermination()).ifPresent(terminations::add);
+                majorities.add(laggard.getStatus().hasMajority());
+              }
+            });
+
+    assertThat(terminations).anyMatch(it -> it.detail().endsWith("the history no longer retains them"));
+    assertThat(majorities).containsExactly(false, false);
   }
 
   @Test
   void laggardsOfAGroupWithAnArchiveWaitForTheOtherDirectories() {
     assertLaggardsDeliverEverything(
-        MEMORY_ONLY.withArchive(new ClusterSettings.Archive(3, 64 << 20)));
+        MEMORY_ONLY.withArchive(new ClusterSettings.Archive(3, 64 << 20)), _ -> {});
   }
 
-  private static void assertLaggardsDeliverEverything(ClusterSettings settings) {
+  private static void assertLaggardsDeliverEverything(ClusterSettings settings, Consumer<Cluster> beforeCrashes) {
     Scripts.assertPasses(
         1,
         settings,
         cluster -> {
           cluster.forbidEvictions();
-          cluster.getMembers().forEach(it -> it.getProcess().setMaxHeapBytes(64 << 20));
-          cluster.getWorkload().start(LOAD);
-          cluster.runFor(Duration.ofSeconds(5));
-          List<SimulatedMember> laggards = selectLaggards(cluster);
+          List<SimulatedMember> laggards = createBacklogs(cluster);
           List<SimulatedMember> others = listOthers(cluster, laggards);
-          for (SimulatedMember laggard : laggards) {
-            cluster
-                .getFaults()
-                .slowConsumer(laggard, Duration.ofMillis(50), Duration.ofSeconds(34));
-          }
-          cluster.runFor(Duration.ofSeconds(22));
-          cluster.getWorkload().stop();
-          cluster.runFor(Duration.ofSeconds(1));
           long acceptedIndex = others.getFirst().getApplication().getLastIndex();
 
-          for (SimulatedMember member : others) {
-            cluster.getFaults().crash(member, true);
-            awaitCondition(
-                cluster,
-                "removal of " + member,
-                () -> !laggards.getFirst().getStatus().view().members().contains(member.getSelf()),
-                Duration.ofSeconds(5));
-          }
+          beforeCrashes.accept(cluster);
+          crashOneByOne(cluster, laggards);
 
           if (settings.archive().isPresent()) {
             others.forEach(cluster.getFaults()::restart);
@@ -78,6 +95,39 @@ final class LostGapTest {
                       .allMatch(it -> it.getApplication().getLastIndex() >= acceptedIndex),
               Duration.ofSeconds(40));
         });
+  }
+
+  /** Returns two members whose applications lag by 22 s, after the last message. */
+  private static List<SimulatedMember> createBacklogs(Cluster cluster) {
+    cluster.getMembers().forEach(it -> it.getProcess().setMaxHeapBytes(64 << 20));
+    cluster.getWorkload().start(LOAD);
+    cluster.runFor(Duration.ofSeconds(5));
+    List<SimulatedMember> laggards = selectLaggards(cluster);
+    for (SimulatedMember laggard : laggards) {
+      cluster.getFaults().slowConsumer(laggard, Duration.ofMillis(50), Duration.ofSeconds(34));
+    }
+    cluster.runFor(Duration.ofSeconds(22));
+    cluster.getWorkload().stop();
+    cluster.runFor(Duration.ofSeconds(1));
+    return laggards;
+  }
+
+  /** Each member but the {@code laggards} crashes after the removal of the previous one. */
+  private static void crashOneByOne(Cluster cluster, List<SimulatedMember> laggards) {
+    for (SimulatedMember member : listOthers(cluster, laggards)) {
+      cluster.getFaults().crash(member, true);
+      awaitCondition(
+          cluster,
+          "removal of " + member,
+          () -> !laggards.getFirst().getStatus().view().members().contains(member.getSelf()),
+          Duration.ofSeconds(5));
+    }
+    cluster.getWorld().getNetwork().setInterceptor(it -> it);
+  }
+
+/** Lasts until the end of {@link #crashOneByOne}. */
+  private static void dropBulkFrames(Cluster cluster) {
+    cluster.getWorld().getNetwork().setInterceptor(it -> it.priority() == Network.Priority.BULK ? Scripts.dropFrame(it) : it);
   }
 
   /** Returns two members that are neither archive members nor long keepers. */
