@@ -1,20 +1,20 @@
 package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.baton.core.platform.Network;
-import org.baton.simulator.cluster.Simulation;
-import org.baton.api.Termination;
-import java.util.function.Consumer;
-import java.util.Optional;
-import java.util.ArrayList;
 import static org.baton.simulator.RestartScripts.listOthers;
 import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.baton.api.Termination;
+import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
 import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
@@ -56,12 +56,14 @@ final class LostGapTest {
               crashOneByOne(cluster, laggards);
               cluster.runFor(Duration.ofSeconds(30));
               for (SimulatedMember laggard : laggards) {
-                Optional.ofNullable(laggard.getApplication().getTermination()).ifPresent(terminations::add);
+                Optional.ofNullable(laggard.getApplication().getTermination())
+                    .ifPresent(terminations::add);
                 majorities.add(laggard.getStatus().hasMajority());
               }
             });
 
-    assertThat(terminations).anyMatch(it -> it.detail().endsWith("the history no longer retains them"));
+    assertThat(terminations)
+        .anyMatch(it -> it.detail().endsWith("the history no longer retains them"));
     assertThat(majorities).containsExactly(false, false);
   }
 
@@ -71,7 +73,8 @@ final class LostGapTest {
         MEMORY_ONLY.withArchive(new ClusterSettings.Archive(3, 64 << 20)), _ -> {});
   }
 
-  private static void assertLaggardsDeliverEverything(ClusterSettings settings, Consumer<Cluster> beforeCrashes) {
+  private static void assertLaggardsDeliverEverything(
+      ClusterSettings settings, Consumer<Cluster> beforeCrashes) {
     Scripts.assertPasses(
         1,
         settings,
@@ -125,9 +128,12 @@ final class LostGapTest {
     cluster.getWorld().getNetwork().setInterceptor(it -> it);
   }
 
-/** Lasts until the end of {@link #crashOneByOne}. */
+  /** Lasts until the end of {@link #crashOneByOne}. */
   private static void dropBulkFrames(Cluster cluster) {
-    cluster.getWorld().getNetwork().setInterceptor(it -> it.priority() == Network.Priority.BULK ? Scripts.dropFrame(it) : it);
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setInterceptor(it -> it.priority() == Network.Priority.BULK ? Scripts.dropFrame(it) : it);
   }
 
   /** Returns two members that are neither archive members nor long keepers. */

@@ -7,7 +7,6 @@ import static org.baton.simulator.RestartScripts.listOthers;
 import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -144,8 +143,8 @@ class StreamGapTest {
               .allMatch(it -> it.getStatus().counters().get("history_memory_bytes") < LOG_BYTES);
           cluster.getFaults().crash(keepers.getFirst(), true);
           List<SimulatedMember> paused = keepers.subList(1, keepers.size());
- assertThat(paused).hasSizeGreaterThan(1);
- paused.forEach(it -> cluster.getFaults().pause(it, PAUSE));
+          assertThat(paused).hasSizeGreaterThan(1);
+          paused.forEach(it -> cluster.getFaults().pause(it, PAUSE));
           cluster.runFor(PAUSE);
 
           paused.forEach(keeper -> awaitCatchUp(cluster, keeper));

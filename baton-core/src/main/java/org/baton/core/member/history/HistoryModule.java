@@ -50,7 +50,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final Clock clock;
   private final List<HistoryReader> readers = new ArrayList<>();
   private final GapFetcher fetcher;
- private final KeeperBackfill keeperBackfill;
+  private final KeeperBackfill keeperBackfill;
 
   private final Optional<DiskParts> diskParts;
   private List<Peer> sources = List.of();
@@ -108,7 +108,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             this::findProxy,
             terminator);
     keeperBackfill = new KeeperBackfill(context, memoryHistory, createReader(), worker);
- diskParts = retention.map(it -> createDiskParts(context, protocolExecutor, it));
+    diskParts = retention.map(it -> createDiskParts(context, protocolExecutor, it));
     backlog.limitMemory(
         this::getMaxBacklogBytes, () -> protocolExecutor.execute(fetcher::fetchNextBatch));
     context.subscribe(OwnNode.SERVICE, this);
@@ -163,7 +163,8 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     }
     Durability durability = state.durability().orElse(null);
     keeperBackfill.setLongKeeper(
-        durability == null && MemoryHistory.selectLongKeeperIds(state.membership()).contains(local.self().id()));
+        durability == null
+            && MemoryHistory.selectLongKeeperIds(state.membership()).contains(local.self().id()));
     if (durability != null && diskParts.isPresent()) {
       boolean isArchiving = state.isArchiving(local.self().id());
       fetcher.setGeneration(durability.identifyGeneration());

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HistoryReader {
   /** Stands for the generation of a memory-only group. */
- public static final Generation MEMORY_ONLY = new Generation(0, 0);
+  public static final Generation MEMORY_ONLY = new Generation(0, 0);
 
- static final int MAX_BATCH_BYTES = 4 << 20;
+  static final int MAX_BATCH_BYTES = 4 << 20;
 
   /** A batch takes at most about this many times its limit once it is decompressed. */
   static final int MAX_EXPANSION = 4;
@@ -69,7 +69,7 @@ public final class HistoryReader {
   private boolean wasEnlarged;
 
   private int readAheadCount = 1;
- private volatile boolean decompresses = true;
+  private volatile boolean decompresses = true;
 
   /** The consecutive batches that nobody has taken yet. */
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
@@ -78,7 +78,7 @@ public final class HistoryReader {
   private @Nullable HistoryStart nextStart;
 
   private Generation generation = MEMORY_ONLY;
- private long lastSlot;
+  private long lastSlot;
   private boolean isDownloading;
   private @Nullable Callbacks callbacks;
 
@@ -96,11 +96,11 @@ public final class HistoryReader {
   }
 
   /** Leaves the blocks of later entries as their source has them. */
- void disableDecompression() {
- decompresses = false;
- }
+  void disableDecompression() {
+    decompresses = false;
+  }
 
- void resetBatchSize() {
+  void resetBatchSize() {
     batchBytes = MIN_BATCH_BYTES;
   }
 
@@ -194,7 +194,8 @@ public final class HistoryReader {
         entries,
         () -> {
           try (reply) {
-            reply.readEntries(entries, allocator, decompresses ? (MAX_EXPANSION - 1L) * maxBatchBytes : 0);
+            reply.readEntries(
+                entries, allocator, decompresses ? (MAX_EXPANSION - 1L) * maxBatchBytes : 0);
           }
         },
         _ -> {

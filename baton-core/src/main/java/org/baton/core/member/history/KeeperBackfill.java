@@ -21,7 +21,8 @@ final class KeeperBackfill {
   private boolean isLongKeeper;
   private boolean isCopying;
 
-  KeeperBackfill(ModuleContext context, MemoryHistory history, HistoryReader reader, EntryWorker worker) {
+  KeeperBackfill(
+      ModuleContext context, MemoryHistory history, HistoryReader reader, EntryWorker worker) {
     this.history = history;
     this.reader = reader;
     this.worker = worker;

@@ -1,6 +1,5 @@
 package org.baton.core.member.history;
 
-import java.util.Optional;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -69,7 +69,7 @@ public final class MemoryHistory implements HistoryStore {
   private boolean keepsShort;
   private long keptBytes;
   private long consumedSlot;
- private long lastArchivedSlot;
+  private long lastArchivedSlot;
 
   /** Until this time, the entries up to {@link #consumedSlot} stay. */
   private long holdEndNanos;
@@ -132,15 +132,17 @@ public final class MemoryHistory implements HistoryStore {
               .isPresent();
     }
     lastArchivedSlot = entry.slot().getSlotIndex();
- long nowNanos = local.platform().nanoTime();
- trafficNanos += Math.clamp(nowNanos - lastSlotNanos, 0, MAX_SLOT_NANOS);
+    long nowNanos = local.platform().nanoTime();
+    trafficNanos += Math.clamp(nowNanos - lastSlotNanos, 0, MAX_SLOT_NANOS);
     lastSlotNanos = nowNanos;
     if (keepsLong || keepsShort || isDelegate.getAsBoolean()) {
       keepEntry(previous, entry.getPosition(), entry.toArchivedSlot());
     }
     while (!entriesBySlot.isEmpty()
         && (keptBytes > local.config().retentionBytes()
-            || (!keepsLong && keptBytes > MIN_EXPIRY_BYTES && entriesBySlot.firstEntry().getValue().expiryNanos() < trafficNanos))) {
+            || (!keepsLong
+                && keptBytes > MIN_EXPIRY_BYTES
+                && entriesBySlot.firstEntry().getValue().expiryNanos() < trafficNanos))) {
       removeOldestEntry();
     }
   }
@@ -171,7 +173,9 @@ public final class MemoryHistory implements HistoryStore {
       }
       afterSlot = entry.position().slotIndex();
     }
-    return lastArchivedSlot > afterSlot ? Optional.of(new Hole(afterSlot, lastArchivedSlot)) : Optional.empty();
+    return lastArchivedSlot > afterSlot
+        ? Optional.of(new Hole(afterSlot, lastArchivedSlot))
+        : Optional.empty();
   }
 
   /** Copies an entry of a {@link Hole}. */
@@ -187,7 +191,8 @@ public final class MemoryHistory implements HistoryStore {
     try {
       // The allocator's pool reuses the memory of the removed entries.
       bytes =
-          EntryBatch.encodeEntry(position,
+          EntryBatch.encodeEntry(
+              position,
               blocks,
               ByteBuffer.wrap(slot.encode()),
               local.platform().getNetwork().getAllocator());
@@ -200,8 +205,7 @@ public final class MemoryHistory implements HistoryStore {
     }
 
     long expiryNanos = keepsLong ? Long.MAX_VALUE : trafficNanos + SHORT_RETENTION_NANOS;
-    entriesBySlot.put(
-        position.slotIndex(), new KeptEntry(previous, position, bytes, expiryNanos));
+    entriesBySlot.put(position.slotIndex(), new KeptEntry(previous, position, bytes, expiryNanos));
     keptBytes += bytes.readableBytes();
   }
 
