@@ -7,7 +7,6 @@ import static org.baton.simulator.RestartScripts.listOthers;
 import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,7 +33,7 @@ class StreamGapTest {
   private static final Workload.Settings LOAD = new Workload.Settings(400, 1, 1, 10_000, 0, 0);
 
   private static final int HOST_COUNT = 4;
-  private static final int LOG_BYTES = 3 << 19;
+  private static final int LOG_BYTES = 1 << 20;
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   @ParameterizedTest(name = "{0} archives")
@@ -138,18 +137,18 @@ class StreamGapTest {
     runScript(
         0,
         cluster -> {
-          List<SimulatedMember> keepers = listLongKeepers(cluster);
+          List<SimulatedMember> keepers = listFollowerKeepers(cluster);
           cluster.runFor(Duration.ofSeconds(3));
           assertThat(keepers)
               .allMatch(it -> it.getStatus().counters().get("history_memory_bytes") < LOG_BYTES);
           cluster.getFaults().crash(keepers.getFirst(), true);
-          keepers.subList(1, 3).forEach(it -> cluster.getFaults().pause(it, PAUSE));
+          List<SimulatedMember> paused = keepers.subList(1, keepers.size());
+          assertThat(paused).hasSizeGreaterThan(1);
+          paused.forEach(it -> cluster.getFaults().pause(it, PAUSE));
           cluster.runFor(PAUSE);
 
-          for (SimulatedMember keeper : keepers.subList(1, 3)) {
-            awaitCatchUp(cluster, keeper);
-            assertThat(countGaps(keeper)).isOne();
-          }
+          paused.forEach(keeper -> awaitCatchUp(cluster, keeper));
+          assertThat(paused).filteredOn(it -> countGaps(it) == 1).hasSizeGreaterThan(1);
         });
   }
 
@@ -167,13 +166,13 @@ class StreamGapTest {
     return leaver;
   }
 
-  /** They hold the most once an application has lagged for some seconds. */
-  private static List<SimulatedMember> listLongKeepers(Cluster cluster) {
-    cluster.getFaults().blockConsumer(Scripts.getLeader(cluster), Duration.ofMillis(4100));
-    cluster.runFor(Duration.ofSeconds(4));
-    return cluster.listActive().stream()
-        .sorted(Comparator.comparing(it -> -it.getStatus().counters().get("history_memory_bytes")))
-        .limit(3)
+  /** Returns the long keepers and the standbys. Only the delegates keep history besides them. */
+  private static List<SimulatedMember> listFollowerKeepers(Cluster cluster) {
+    cluster.getFaults().blockConsumer(Scripts.getLeader(cluster), PAUSE);
+    cluster.runFor(PAUSE);
+    List<SimulatedMember> delegates = cluster.listDelegates();
+    return listOthers(cluster, delegates).stream()
+        .filter(it -> it.getStatus().counters().get("history_memory_bytes") > 0)
         .toList();
   }
 

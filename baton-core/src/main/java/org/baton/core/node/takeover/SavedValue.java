@@ -17,6 +17,9 @@ final class SavedValue<T> {
    */
   private static final int MAX_RETENTION_FACTOR = 32;
 
+  /** In a short log, a repetition must still free more than it takes. */
+  private static final int MIN_RETENTION_FACTOR = 2;
+
   private final LogWriter writer;
   private final int recordType;
   private final Codec<T> codec;
@@ -34,13 +37,15 @@ final class SavedValue<T> {
    * Appends {@code latest} if necessary, and returns the position of its record.
    *
    * @param retainedPosition the log is retained from here on in any case
+   * @param isLogShort the log cannot wait for the value to retain many times its size
    */
-  long save(T latest, long retainedPosition) {
+  long save(T latest, long retainedPosition, boolean isLogShort) {
     if (!latest.equals(value)) {
       value = latest;
       bytes = codec.encode(latest);
       position = writer.append(recordType, bytes);
-    } else if (retainedPosition - position > (long) MAX_RETENTION_FACTOR * bytes.length) {
+    } else if (retainedPosition - position
+        > (long) (isLogShort ? MIN_RETENTION_FACTOR : MAX_RETENTION_FACTOR) * bytes.length) {
       position = writer.append(recordType, bytes);
     }
     return position;

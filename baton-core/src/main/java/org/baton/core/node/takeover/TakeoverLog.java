@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.memory.LogWriter;
@@ -109,14 +110,16 @@ public final class TakeoverLog {
     if (!savedSlots.isEmpty()) {
       retainedPosition = Math.min(retainedPosition, sortedSlotPositions.first());
     }
-    long position = Math.min(retainedPosition, savedReplica.save(replica, retainedPosition));
-    position =
-        Math.min(position, savedState.save(modules.delivery().saveState(), retainedPosition));
-    position = Math.min(position, savedResults.save(results, retainedPosition));
+    boolean isShort = nodeLog.isCompactionDue();
     NodeSnapshot stable = snapshots.getStableSnapshot();
-    position = Math.min(position, stableState.save(stable.state(), retainedPosition));
-    position = Math.min(position, stableResults.save(stable.results(), retainedPosition));
-
+    long position =
+        LongStream.of(
+                savedReplica.save(replica, retainedPosition, isShort),
+                savedState.save(modules.delivery().saveState(), retainedPosition, isShort),
+                savedResults.save(results, retainedPosition, isShort),
+                stableState.save(stable.state(), retainedPosition, isShort),
+                stableResults.save(stable.results(), retainedPosition, isShort))
+            .reduce(retainedPosition, Math::min);
     writer.setCheckpoint(position);
     return position;
   }
