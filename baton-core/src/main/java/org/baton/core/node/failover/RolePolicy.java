@@ -121,7 +121,8 @@ final class RolePolicy {
     for (Peer node : slowNodes) {
       if (roster.isEligible(node)
           && (roster.getCoordinators().contains(node)
-              || (count < roster.getVoters().size() / VOTERS_PER_SLOW_NODE && !isExplainedByOverload(node)))) {
+              || (count < roster.getVoters().size() / VOTERS_PER_SLOW_NODE
+                  && !isExplainedByOverload(node)))) {
         selected.add(node);
         count++;
       }

@@ -2,9 +2,6 @@ package org.baton.core.node.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import org.baton.core.state.Command.Credit;
-import org.baton.core.state.Command;
-import org.baton.core.slot.ExecutedSlot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,6 +12,9 @@ import org.baton.core.node.leaf.Delay;
 import org.baton.core.service.Group;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.SlotExchange;
+import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.state.Command;
+import org.baton.core.state.Command.Credit;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;

@@ -2,14 +2,14 @@ package org.baton.core.node.relay;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import org.baton.core.timing.TimingConfig;
-import org.baton.spi.service.Clock;
-import org.baton.core.state.Command.Credit;
 import java.time.Duration;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.ResponseTimes;
+import org.baton.core.state.Command.Credit;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
 
 /**
  * How far a node may be behind the majority. The nodes of a distant or saturated group differ by
@@ -61,7 +61,10 @@ final class RelayTimeout {
 
   /** Saturated links carry bursts, between which the median is low, so they need more time. */
   void recordCredit(Credit credit) {
-    queueNanos = credit.isThrottled() ? credit.targetDelayNanos() / TARGET_DELAY_DIVISOR + 2 * decisionNanos : 0;
+    queueNanos =
+        credit.isThrottled()
+            ? credit.targetDelayNanos() / TARGET_DELAY_DIVISOR + 2 * decisionNanos
+            : 0;
   }
 
   /** One slot at a time is measured. */
@@ -75,8 +78,10 @@ final class RelayTimeout {
   void recordDecision(long slotIndex) {
     if (sampledIndex != 0 && slotIndex >= sampledIndex) {
       sampledIndex = 0;
-      long sampleNanos = Math.min(clock.getNanos() - sampleStartNanos, TimingConfig.DEFAULT.toleratedPauseNanos());
-      decisionNanos = Math.min(sampleNanos, decisionNanos + (sampleNanos - decisionNanos) / RISE_DIVISOR);
+      long sampleNanos =
+          Math.min(clock.getNanos() - sampleStartNanos, TimingConfig.DEFAULT.toleratedPauseNanos());
+      decisionNanos =
+          Math.min(sampleNanos, decisionNanos + (sampleNanos - decisionNanos) / RISE_DIVISOR);
     }
   }
 

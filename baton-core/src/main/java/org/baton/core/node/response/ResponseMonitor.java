@@ -231,7 +231,9 @@ public final class ResponseMonitor implements ResponseTimes, Group.Events {
       }
       case Answer(long sentNanos, long timerDelayNanos) -> {
         long responseNanos = Math.max(clock.getNanos() - sentNanos, timerDelayNanos);
-        table.findResponses(source).ifPresent(it -> it.recordAnswer(sentNanos, responseNanos, timerDelayNanos));
+        table
+            .findResponses(source)
+            .ifPresent(it -> it.recordAnswer(sentNanos, responseNanos, timerDelayNanos));
       }
     }
   }
