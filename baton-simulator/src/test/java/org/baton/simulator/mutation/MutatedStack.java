@@ -40,7 +40,10 @@ final class MutatedStack implements AutoCloseable {
       // gap.
       boolean skipsIndex =
           violations.stream().anyMatch(it -> it.detail().contains("the next message has index"));
+      // A slot whose list of runs is overwritten fails its member before any wrong delivery.
+      boolean readsOverwrittenSlot = Search.valueOf(searchName) == Search.OVERRUN_OF_A_BACKLOG;
       return readsOverwrittenEntry
+              || readsOverwrittenSlot
               || skipsIndex
               || violations.stream()
                   .allMatch(

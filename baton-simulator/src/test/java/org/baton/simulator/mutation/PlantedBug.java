@@ -31,11 +31,12 @@ enum PlantedBug {
       "slot == null || slot.round().epoch() != current.state().getEpoch()",
       "slot == null"),
   BLOCKS_FREED_BEFORE_DELIVERY(
-      "node/execution/DeliveryModule", "members.getReleasedSlot()", "stableSlot"),
+      "member/attachment/LogPins", "pin == null ? null :", "pin == null ? () -> {} :"),
   BLOCKS_FREED_BEFORE_STABLE(
-      "node/execution/DeliveryModule",
-      "Math.min(slotIndex, publishedSlot)",
-      "members.getReleasedSlot()"),
+      "node/skip/SkipModule",
+      "modules.delivery().releaseBlocks(slotIndex);",
+      "modules.delivery().releaseBlocks(modules.delivery().getExecutedSlot());"
+          + " tail.restartAt(tail.getStartSlot());"),
 
   SEND_BEFORE_COMMIT(
       "assembly/Delegation",
@@ -60,8 +61,8 @@ enum PlantedBug {
       "node/durability/DurabilityModule", "heldSlots.addAll(saved.heldSlots());", ""),
   SUCCESSOR_REUSES_SEGMENT(
       "memory/LogWriter",
-      "loadSegments(head);",
-      "loadSegments(head); if (getEnd() > getStart()) { long usedBytes = SEGMENT_HEADER_BYTES + getEnd() - region.readHeader(segmentAddress); appendAddress = segmentAddress + usedBytes; remainingSegmentBytes = region.getChunkBytes() - usedBytes; }"),
+      "setEnd(head.state().end());",
+      "setEnd(head.state().end()); if (getEnd() > getStart()) { appendAddress = segmentAddress + SEGMENT_HEADER_BYTES + getEnd() - region.readHeader(segmentAddress); segmentChunkIndex = Layout.getChunkIndex(appendAddress - 1, region.getChunkBytes()); remainingSegmentBytes = Layout.getChunkAddress(segmentChunkIndex + 1, region.getChunkBytes()) - appendAddress; }"),
   SUCCESSOR_RESUMES_INSTANCES(
       "node/swap/ReplacementModule",
       "!members.isTermRecorded(requireNonNull(groupState).membership())",
@@ -93,7 +94,7 @@ enum PlantedBug {
       "member/restart/DirectoryMatching", "|| hasOtherDirectory(owner, entry)", "|| true"),
   TRUNCATED_FILE_COUNTS_AS_SYNCED(
       "storage/segment/RecordWriter", "actualSize != appendedSize", "false"),
-  PROVISIONAL_STATE_IS_FINAL("member/service/DurabilityGate", "!state.isProvisional()", "true"),
+  PROVISIONAL_STATE_IS_FINAL("member/service/DurabilityGate", "isGenerationFinal = !state.isProvisional()", "isGenerationFinal = true"),
   REPLAY_BEFORE_COPY(
       "member/restart/Candidacy", "|| copier.copyTail(offered.history())", "|| true");
 
@@ -116,6 +117,7 @@ enum PlantedBug {
           Search.ARCHIVE_SEEDS;
       case DIRECTORY_ANSWERS_FOR_REUSED_NAME -> Search.NON_ARCHIVING_VOTER_SEEDS;
       case PROVISIONAL_STATE_IS_FINAL -> Search.FOUR_ARCHIVE_SEEDS;
+      case BLOCKS_FREED_BEFORE_DELIVERY -> Search.OVERRUN_OF_A_BACKLOG;
       case SUCCESSOR_FORGETS_PROMISE -> Search.TAKEOVER_AFTER_PROMISE;
       case COMMIT_IGNORES_TERM -> Search.TAKEOVER_AT_EACH_STEP;
       case SEND_BEFORE_COMMIT,

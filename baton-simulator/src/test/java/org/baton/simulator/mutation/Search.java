@@ -1,5 +1,6 @@
 package org.baton.simulator.mutation;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -8,7 +9,9 @@ import org.baton.simulator.TakeoverScripts;
 import org.baton.simulator.TakeoverSituation;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.schedule.Profile;
 import org.baton.simulator.schedule.RandomRun;
@@ -22,6 +25,7 @@ enum Search {
   FOUR_ARCHIVE_SEEDS,
   NON_ARCHIVING_VOTER_SEEDS,
   TAKEOVER_SEEDS,
+  OVERRUN_OF_A_BACKLOG,
   POWER_LOSS_AFTER_TAKEOVER,
   TAKEOVER_IN_TRIAL,
   TAKEOVER_AT_EACH_STEP,
@@ -43,6 +47,7 @@ enum Search {
       case FOUR_ARCHIVE_SEEDS -> runWithFourMembers(seed, count -> count >= 4);
       case NON_ARCHIVING_VOTER_SEEDS -> runWithFourMembers(seed, count -> count == 3);
       case TAKEOVER_SEEDS -> runProfile(seed, drawSharedNodes(seed), Profile.LEADER_CHURN);
+      case OVERRUN_OF_A_BACKLOG -> runOnThreeNodes(seed, Search::overrunBacklog);
       case POWER_LOSS_AFTER_TAKEOVER ->
           runScript(
               seed,
@@ -65,6 +70,26 @@ enum Search {
     return archiveCountFilter.test(settings.cluster().archive().orElseThrow().memberCount())
         ? runProfile(seed, settings, Profile.HARSH)
         : List.of();
+  }
+
+  /** A follower is paused with slots in its queue, until the log has reused their memory. */
+  private static void overrunBacklog(Cluster cluster) {
+    for (SimulatedMember member : cluster.getMembers()) {
+      cluster
+          .getWorld()
+          .findNode(member.getSelf().id())
+          .ifPresent(it -> it.setLogCapacityBytes(3 << 19));
+    }
+    cluster.runFor(Duration.ofMillis(300));
+    cluster.getWorkload().start(new Workload.Settings(400, 1, 1, 10_000, 0, 0));
+    SimulatedMember follower = cluster.getMembers().getLast();
+    for (int round = 0; round < 3; round++) {
+      cluster.runFor(Duration.ofSeconds(1));
+      cluster.getFaults().blockConsumer(follower, Duration.ofMillis(200));
+      cluster.runFor(Duration.ofMillis(100));
+      cluster.getFaults().pause(follower, Duration.ofSeconds(1));
+      cluster.runFor(Duration.ofSeconds(1));
+    }
   }
 
   /** Three nodes of two members. */
@@ -108,6 +133,7 @@ enum Search {
           2000;
       case TAKEOVER_AT_EACH_STEP -> 200;
       case TAKEOVER_IN_TRIAL,
+          OVERRUN_OF_A_BACKLOG,
           POWER_LOSS_AFTER_TAKEOVER,
           TAKEOVER_AFTER_PROMISE,
           RESTORED_DIRECTORY,

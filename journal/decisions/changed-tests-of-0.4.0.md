@@ -1,0 +1,57 @@
+# The tests that changed in 0.4.0
+
+A test that fails may be replaced only by one as strict. A model that wrote none of the changes read the whole difference from 0.3.0 in the tests, the checker and the
+simulator's checks. All verdicts are model-labelled. **As strict** keeps the promise, **justified** follows a deliberate change of the product, and **weakened** lost strength without need.
+A verdict rests on reading, unless it names a run.
+
+## Tests and checks
+
+| Test or check | Change | Verdict |
+| --- | --- | --- |
+| All expected failures | `@KnownIssue` matches the exact failure | Stricter. Each id has a row in the known issues, and each row a test |
+| Harnesses, format versions, signatures | The founding step, new numbers and names | As strict |
+| `MajorityCheck`, views | Knows when a removal was committed | Stricter: an expected failure of O10 passes |
+| `MajorityCheck`, `PersistentFaultCheck`, `ProgressCheck` | A lone founder may refuse sends | Justified. `ProgressCheck` demands the refusal, and then progress with a joiner |
+| `ProgressCheck` | A group whose members all ended as `SHUT_DOWN` has ended | **Weakened:** a shutdown that nobody requested passed. It now needs a request |
+| `ArchiveRun`, `SoleVoterSeedTest` | Forces a restart after 40 s without a group | Justified for an unsealed view of one, or one host. **Weakened:** the checker excuses every loss in a force, and only the announced index was compared. The recovered one now is too (run: 90 seeds with 6 forces). The product's own `needsForcedRestart` still selects the views |
+| `PlantedBug` | Paths; the lines of the new code | **Broken:** three mutations matched no source line, or two, and a fourth no longer had an effect. They now break the new rules (run). `BLOCKS_FREED_BEFORE_DELIVERY` needs a script, and shows only as a failed member |
+| `LaggingNodeTest.minorityMayCrash*` | For a while it allowed a laggard that never got a view | As strict: the system was fixed, and the test is that of 0.3.0 again |
+| `LaggingNodeTest`, three others | Forbid the evictions that they demanded | Stricter. Two mark the laggard as slow, which excuses only late views, as the guarantees do |
+| `CatchUpTest.laggingNodeCompletes*` | The old assertions need 32 times the retention. With the old one, the laggard is evicted | Justified, but a promise is gone: 0.3.0 kept that laggard. **Weakened:** any eviction passed. The laggard must now be told, and the others must stay (run) |
+| `FinalDeliveryTest.memberThatIsEvicted*` | A log of 32 MiB, not 8 | **Weakened:** it hid that O22 now affects memory-only groups. The old case is back as an expected failure (run) |
+| `RetainedMemoryTest.laggingNodeSkips*` | No eviction, and all heaps are small | Justified, but **weakened:** the case with one small heap was gone. It is back, and passes (run) |
+| `RetainedMemoryTest` (3), `NodeMemoryLimitTest`, `FullSharedMemoryTest`, `LagPolicyTest` | An overrun and a catch-up replace a shortage or an eviction | Justified. They still forbid shortages. Nothing checks that keepers have the leader's `retentionBytes`, which the manual demands |
+| `NodeMemoryTest` (3 deleted), `SharedMemoryDeadlockTest`, `FullNodeDurabilityTest`, `SmallLogJoinerTest`, other users of `setFull` | A small log replaces a full directory | Justified: those mechanisms are gone, and the failures of H4, H41 and H78 pass. The last two lost preconditions, so they no longer prove that they fill the log |
+| Overload runs | `historyBytes` of 256 MiB, not 0 | Justified: a lagging node now reads the history. With 0 it is evicted, which 0.3.0 did not do |
+| `DelegateTest`, pauses | 900 ms and 300 to 480 ms, not 200 | Justified by the backoff. Still exactly 50 and 12 takeovers, and a new test bounds the backoff |
+| `DelegateTest.successorServes*` | Demands the delivery, not 20 repaired blocks | As strict |
+| `DepartureTest.leaverThatCannot*`, `DurabilityTest.hungSecondMember*`, `MemberLifecycleTest`, `SlowConsumerHostTest` | Another trigger, the same assertions | As strict |
+| `StalledJoinerTest.secondMember*` | No longer fetches history | Justified: a view of one has no messages |
+| `LeafTableTest` (5 deleted), `DelayedLinkLeafTest`, `LeafTest`, `CreditControllerTest` | Response times replace the sole accuser and the estimator | Justified. `LeafTest` now forbids a demotion for only 60 ms, which says little |
+| `SoleVoterTest`, `LegacyHistoryTest`, `LastLeaverTest`, `ForcedRestartTest`, `SoleArchiveTest`, `ArchiveTest` and others with `archiveMembers` of 1 | A view of one accepts nothing, and restarts only sealed or by force | Justified. Three expected failures of L13 demanded what is now forbidden, and three others of L13 and L14 pass |
+| `FaultyMemberRestartTest` (2), `ForcedRestartTest.diskThatHangs*` | A hung disk is no answer | Justified: they demanded L29 |
+| `RestartJarTest`, `ForcedRestartLoadTest`, `RestartModuleFaultTest`, `JarExportTest` (deleted), `DirectoryProgressTest` | A restart needs no jar | Justified. A swap must still survive |
+| `ExpiredDepartureTest`, `MemberRecordTest` (deleted), `ReleaseDataDirectoryTest`, `ArchivedMessagesTest`, `ArchiveCommandsTest`, `HistoryRetentionTest` | Confirmed messages; ages by the monotonic clock | As strict |
+| `ClusterSettings` | A group on one host uses `localhost` | Justified. `SingleHostViewTest` has the other case |
+| Socket and Python tests of protocols 1 and 2 | Deleted | Justified only because those clients are now refused. H47 was removed, not fixed |
+| `model/promotion.pml`, `leave.pml` | Replaced by `skip.pml` | Justified for promotions. Nothing models a leaver's source any more; `LaggingNodeTest` keeps its scripts |
+
+## What no test showed
+
+[Skipping ahead](skipping-ahead.md#limits) admitted that two successive minorities can leave only members with gaps, but the guarantees still promised delivery after any minority.
+`LostGapTest` shows it as L30. Two of six applications lag by 22 s, and the other four members crash in turn. The two keep a majority, stop at index 2,345 of 5,492, and are not told.
+With an archive they stop too, and deliver everything once the crashed members return. At 4 MB/s instead of 6, with other laggards, the memory-only case passed: every delegate keeps 64 MiB.
+
+## The reproduction scripts
+
+[Their edits](founding-authorization.md#the-reproduction-scripts) were compared line by line with the originals. None makes a check that cannot fail.
+
+| Edit | Verdict |
+| --- | --- |
+| The founding step | Right. It authorizes once for each directory, so a repeated founder gets the supervisor's command |
+| `foundTemporaryGroup` in the Java gateways | It founds as 0.3.0 did, so it hides nothing. These scripts do not test the authorization |
+| `discard_refused`, the volatile directories, O42's cleared refusals | They change no check. Refused payloads must still be absent from the ledgers |
+| L26, L27, W18 | They pass only with the named refusal and later progress, and otherwise reach their old checks. On 0.3.0, all four edited cases still show their bug (run) |
+| L14, L7, W3, W6 | Only the setup changed. W3 also proves its trigger now, but covers only a memory-only group |
+| `known_20` (L13) | Weak. Every waiting restart names the force, so any wait passes, in the control too, and the script does not force. `SoleVoterTest.unsealedViewRestartsOnlyByForce` checks that a force loses nothing |
+| H6's interrupt status, and two scripts of the API | Their lone founder refused its sends, so they could not hold. They now set `archiveMembers` to 1, with the same checks |
