@@ -94,7 +94,10 @@ enum PlantedBug {
       "member/restart/DirectoryMatching", "|| hasOtherDirectory(owner, entry)", "|| true"),
   TRUNCATED_FILE_COUNTS_AS_SYNCED(
       "storage/segment/RecordWriter", "actualSize != appendedSize", "false"),
-  PROVISIONAL_STATE_IS_FINAL("member/service/DurabilityGate", "isGenerationFinal = !state.isProvisional()", "isGenerationFinal = true"),
+  PROVISIONAL_STATE_IS_FINAL(
+      "member/service/DurabilityGate",
+      "isGenerationFinal = !state.isProvisional()",
+      "isGenerationFinal = true"),
   REPLAY_BEFORE_COPY(
       "member/restart/Candidacy", "|| copier.copyTail(offered.history())", "|| true");
 
