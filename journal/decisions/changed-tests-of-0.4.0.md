@@ -27,20 +27,23 @@ A verdict rests on reading, unless it names a run.
 | `DelegateTest.successorServes*` | Demands the delivery, not 20 repaired blocks | As strict |
 | `DepartureTest.leaverThatCannot*`, `DurabilityTest.hungSecondMember*`, `MemberLifecycleTest`, `SlowConsumerHostTest` | Another trigger, the same assertions | As strict |
 | `StalledJoinerTest.secondMember*` | No longer fetches history | Justified: a view of one has no messages |
-| `LeafTableTest` (5 deleted), `DelayedLinkLeafTest`, `LeafTest`, `CreditControllerTest` | Response times replace the sole accuser and the estimator | Justified. `LeafTest` now forbids a demotion for only 60 ms, which says little |
+| `LeafTableTest` (5 deleted), `DelayedLinkLeafTest`, `LeafTest`, `CreditControllerTest` | Response times replace the sole accuser and the estimator | Justified. `LeafTest` now forbids a demotion for only 60 ms, which says little, and `DelayedLinkLeafTest` allows a second more for one |
 | `SoleVoterTest`, `LegacyHistoryTest`, `LastLeaverTest`, `ForcedRestartTest`, `SoleArchiveTest`, `ArchiveTest` and others with `archiveMembers` of 1 | A view of one accepts nothing, and restarts only sealed or by force | Justified. Three expected failures of L13 demanded what is now forbidden, and three others of L13 and L14 pass |
 | `FaultyMemberRestartTest` (2), `ForcedRestartTest.diskThatHangs*` | A hung disk is no answer | Justified: they demanded L29 |
 | `RestartJarTest`, `ForcedRestartLoadTest`, `RestartModuleFaultTest`, `JarExportTest` (deleted), `DirectoryProgressTest` | A restart needs no jar | Justified. A swap must still survive |
 | `ExpiredDepartureTest`, `MemberRecordTest` (deleted), `ReleaseDataDirectoryTest`, `ArchivedMessagesTest`, `ArchiveCommandsTest`, `HistoryRetentionTest` | Confirmed messages; ages by the monotonic clock | As strict |
 | `ClusterSettings` | A group on one host uses `localhost` | Justified. `SingleHostViewTest` has the other case |
 | Socket and Python tests of protocols 1 and 2 | Deleted | Justified only because those clients are now refused. H47 was removed, not fixed |
+| `RandomRun`, small logs | At least 2 MiB, not 256 KiB, after failing seeds | Doubtful. Two causes were fixed, but three seeds still ended a member at the old size. A real log has at least 64 MiB, but that it takes 30 of the largest states is an estimate, and nothing enforces it |
+| `LogOverrunTest` (1 deleted), `StreamGapTest`, `FaultAccountingTest` | The first passed without the rule that it tested. Smaller logs; a second case | As strict |
 | `model/promotion.pml`, `leave.pml` | Replaced by `skip.pml` | Justified for promotions. Nothing models a leaver's source any more; `LaggingNodeTest` keeps its scripts |
 
 ## What no test showed
 
 [Skipping ahead](skipping-ahead.md#limits) admitted that two successive minorities can leave only members with gaps, but the guarantees still promised delivery after any minority.
-`LostGapTest` shows it as L30. Two of six applications lag by 22 s, and the other four members crash in turn. The two keep a majority, stop at index 2,345 of 5,492, and are not told.
+`LostGapTest` showed it as L30. Two of six applications lag by 22 s, and the other four members crash in turn. The two kept a majority, stopped at index 2,345 of 5,492, and were not told.
 With an archive they stop too, and deliver everything once the crashed members return. At 4 MB/s instead of 6, with other laggards, the memory-only case passed: every delegate keeps 64 MiB.
+A new keeper now copies the history, and that script passes unchanged. L30 remains for crashes that precede the copy.
 
 ## The reproduction scripts
 
