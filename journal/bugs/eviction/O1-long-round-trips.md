@@ -91,3 +91,4 @@ The leader's crash takes about 0.3 s + 10 R, because nobody can prepare a view b
 The removal is 20 ms late if the election needs a third round trip, because another node has the longer log and proposes the opening slot. Of 24 seeds, four missed
 the deadline before the changes for slow hosts, and one after them. Two steps each wait 100 ms for the window of undecided slots. Proposing the steps of a view change
 without that wait only moved the failure to another of the 24 seeds, so we did not keep it.
+A later change of the relay timeout made that seed pass too. A search through further seeds still found one that fails.
