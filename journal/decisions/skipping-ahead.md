@@ -39,6 +39,21 @@ promise, or the slots after its target, violates `durability`. A third mutant, w
 A diagnostic build released every durable slot, and skipped whenever a node was 3 ms behind: 1,624 skips in 100 seeds, and no wrong delivery. In one memory-only seed both survivors had skipped
 the same slot, and the group stopped, as `BUG_RELEASE_WHEN_DURABLE` predicts.
 
+## Measured
+
+Commit 22561fad, with the other changes for slow hosts, so these are not the gains of skipping alone. 40 members on 10 hosts of one 32-core machine, FIX messages of 395 bytes. One run each.
+
+| Run | Waiting for the machine's host | Healthy members | Each starved node |
+| --- | --- | --- | --- |
+| 400,000/s, one host at 12% for 12 s | 89 CPU seconds | 366,000 to 415,000/s, p50 58 to 139 ms; every limit met | 9 skips |
+| The same | 520 CPU seconds | 110,000 to 210,000/s, from before the fault on | 3 skips |
+| `starved_open`, cut to 70 s | 864 CPU seconds | 268,000 to 333,000 of 300,000/s after the burst; the latency limits were missed, also before the fault, and the starved hosts had not caught up 15 s after it | 23 skips |
+
+No run had an eviction or a takeover. A starved node pulled no block, and sent about one request for slots with each skip. At 12% it executes almost nothing between two skips, 1.2 s apart,
+because its sockets still hold older blocks, so it rarely votes. It discards those blocks unparsed.
+
+Alone, in the simulator's `StarvedHostTest`, skipping took the healthy members from 58% of the offered rate to all of it.
+
 ## What went wrong
 
 | Guess | What happened |
