@@ -52,7 +52,7 @@ Commit 22561fad, with the other changes for slow hosts, so these are not the gai
 No run had an eviction or a takeover. A starved node pulled no block, and sent about one request for slots with each skip. At 12% it executes almost nothing between two skips, 1.2 s apart,
 because its sockets still hold older blocks, so it rarely votes. It discards those blocks unparsed.
 
-Alone, in the simulator's `StarvedHostTest`, skipping took the healthy members from 58% of the offered rate to all of it.
+In the simulator, the rate check of `StarvedHostTest` failed before this change, and passed with it, at 98,000 to 106,000 of 100,000 messages/s.
 
 ## What went wrong
 
