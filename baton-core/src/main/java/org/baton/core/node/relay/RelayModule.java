@@ -12,6 +12,9 @@ import org.baton.core.node.leaf.Delay;
 import org.baton.core.service.Group;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.SlotExchange;
+import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.state.Command;
+import org.baton.core.state.Command.Credit;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
@@ -93,12 +96,22 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   }
 
   @Override
+  public void onExecuted(ExecutedSlot slot) {
+    for (Command command : slot.getCommands()) {
+      if (command instanceof Credit credit) {
+        timeout.recordCredit(credit);
+      }
+    }
+  }
+
+  @Override
   public void onProposable() {
     pacer.onProposable();
   }
 
   @Override
   public void onSlot(long slotIndex, Peer source, boolean isRelayRequested) {
+    timeout.recordSlot(slotIndex);
     if (source.equals(self)) {
       proposer = self;
       lastProposedIndex = slotIndex;
@@ -120,6 +133,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
 
   @Override
   public void onDecided(long slotIndex) {
+    timeout.recordDecision(slotIndex);
     childMonitor.recordDecision(slotIndex);
     pacer.proposeIfDue();
     decisionSender.onDecided();
@@ -129,6 +143,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   @Override
   public void onRoundOpened() {
     lastProposedIndex = 0;
+    timeout.discardSample();
     voteReporter.reset();
     progressReporter.reset();
     childMonitor.reset();
