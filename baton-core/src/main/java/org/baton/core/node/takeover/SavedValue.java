@@ -17,8 +17,8 @@ final class SavedValue<T> {
    */
   private static final int MAX_RETENTION_FACTOR = 32;
 
-  /** In a short log, a repetition must still free more than it takes. */
-  private static final int MIN_RETENTION_FACTOR = 2;
+  /** In a short log, the repetitions of all values together must not make the next one due. */
+  private static final int MIN_RETENTION_FACTOR = 4;
 
   private final LogWriter writer;
   private final int recordType;

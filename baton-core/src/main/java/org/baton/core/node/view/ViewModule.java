@@ -103,7 +103,8 @@ public final class ViewModule implements ProtocolModule, Group.Events {
       log.submit(
           new Command.Checkpoint(
               stableSlots.computeStableSlot(state.membership()),
-              stableSlots.findMinConsumedSlot(state.membership()),
+              // A node that has left may yet skip, and then needs the history.
+ departures.hasLeavingNodes() ? 0 : stableSlots.findMinConsumedSlot(state.membership()),
               ownMembers.getDelegateReport().details().settledEpoch(),
               !liveness.listSilentNodes().isEmpty()));
     }
