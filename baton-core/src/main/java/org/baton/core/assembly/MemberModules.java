@@ -143,7 +143,7 @@ record MemberModules(
                     local,
                     delegation::isDelegate,
                     delegation::getSettledEpoch,
- deliveryQueue.getBacklog()::hasGap,
+                    deliveryQueue.getBacklog()::hasGap,
                     restart::recordPoll));
     DiagnosticsModule diagnostics =
         stack.install(

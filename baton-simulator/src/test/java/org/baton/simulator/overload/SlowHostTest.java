@@ -50,7 +50,8 @@ final class SlowHostTest {
   @Tag("search")
   @KnownIssue(
       value = "O10: this seed misses its goodput, and its quiet sender's latency",
- failure = "Expecting empty but was: \\[((goodput: with a backlog, |quiet_sender_latency: )[^,]*(, )?)+\\]")
+      failure =
+          "Expecting empty but was: \\[((goodput: with a backlog, |quiet_sender_latency: )[^,]*(, )?)+\\]")
   void overloadSeed120Passes() {
     assertThat(listSeed120Violations()).isEmpty();
   }

@@ -72,7 +72,7 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   private final OwnNode node;
   private final BooleanSupplier isDelegate;
   private final LongSupplier settledEpoch;
- private final BooleanSupplier hasGap;
+  private final BooleanSupplier hasGap;
   private final Consumer<Peer> onPolled;
   private final Clock clock;
   private final SeedAddresses seeds;
@@ -98,12 +98,14 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
       ModuleContext context,
       LocalMember local,
       BooleanSupplier isDelegate,
-      LongSupplier settledEpoch, BooleanSupplier hasGap, Consumer<Peer> onPolled) {
+      LongSupplier settledEpoch,
+      BooleanSupplier hasGap,
+      Consumer<Peer> onPolled) {
     this.self = local.self();
     this.node = context.require(OwnNode.SERVICE);
     this.isDelegate = isDelegate;
     this.settledEpoch = settledEpoch;
- this.hasGap = hasGap;
+    this.hasGap = hasGap;
     this.onPolled = onPolled;
     this.clock = context.require(Clock.SERVICE);
     this.seeds = new SeedAddresses(local, local.config().seeds());
@@ -235,7 +237,7 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
       case RemovalMessage.Poll _ -> {
         onPolled.accept(source);
         boolean isFinished = hasLeft && !hasGap.getAsBoolean();
- channel.send(source, isFinished ? new RemovalMessage.Finished() : createQuery(current));
+        channel.send(source, isFinished ? new RemovalMessage.Finished() : createQuery(current));
       }
       case RemovalMessage.Finished _ -> leavingNodes.recordTermination(source);
       case RemovalMessage.Query query -> answerQuery(source, query, current);

@@ -104,7 +104,9 @@ public final class ViewModule implements ProtocolModule, Group.Events {
           new Command.Checkpoint(
               stableSlots.computeStableSlot(state.membership()),
               // A node that has left may yet skip, and then needs the history.
- departures.hasLeavingNodes() ? 0 : stableSlots.findMinConsumedSlot(state.membership()),
+              departures.hasLeavingNodes()
+                  ? 0
+                  : stableSlots.findMinConsumedSlot(state.membership()),
               ownMembers.getDelegateReport().details().settledEpoch(),
               !liveness.listSilentNodes().isEmpty()));
     }
