@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -14,6 +13,7 @@ import org.baton.api.Peer;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.SimulatedNetwork;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,11 +100,14 @@ final class LivenessTest {
                 .findFirst()
                 .filter(leader -> !leader.getProcess().isPaused())
                 .ifPresent(leader -> cluster.getFaults().pause(leader, Duration.ofMillis(900)));
-            assertThat(cluster.listRunning().stream().filter(it -> it.getProcess().isPaused())).hasSizeLessThan(3);
+            assertThat(cluster.listRunning().stream().filter(it -> it.getProcess().isPaused()))
+                .hasSizeLessThan(3);
             cluster.runFor(Duration.ofMillis(10));
           }
 
-          assertThat(Scripts.isRemoved(cluster, crashed)).as("the crashed member is removed").isTrue();
+          assertThat(Scripts.isRemoved(cluster, crashed))
+              .as("the crashed member is removed")
+              .isTrue();
         });
   }
 

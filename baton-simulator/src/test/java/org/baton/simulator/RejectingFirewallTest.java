@@ -62,7 +62,8 @@ final class RejectingFirewallTest {
           cluster.runFor(Duration.ofMillis(1450));
           assertThat(Scripts.isRemoved(cluster, separate)).isFalse();
 
-          Scripts.awaitCondition(cluster, () -> Scripts.isRemoved(cluster, separate), Duration.ofSeconds(1));
+          Scripts.awaitCondition(
+              cluster, () -> Scripts.isRemoved(cluster, separate), Duration.ofSeconds(1));
         });
   }
 

@@ -49,7 +49,15 @@ final class SeedTest {
 
   /** LaggingEpochTest and RestartTest have scripts for the bugs that these seeds once found. */
   @ParameterizedTest
-  @CsvSource({"6777, false", "42, true", "93, true", "4062, true", "17028, true", "3010106, false", "3013056, false"})
+  @CsvSource({
+    "6777, false",
+    "42, true",
+    "93, true",
+    "4062, true",
+    "17028, true",
+    "3010106, false",
+    "3013056, false"
+  })
   void furtherSampleSeedPasses(long seed, boolean hasArchive) {
     assertSeedPasses(seed, 0, hasArchive);
   }
