@@ -73,6 +73,9 @@ They then read about 250,000 messages/s each, or 100 MB/s, and recovered in 7.2 
 So ten members cost little more than four. But the proxy's steps were serial, which by these figures ends at about 750,000 messages/s, just what the target needs. A reader now decompresses up to three batches at once,
 if their downloads are fast. The proxy had also been the node's delegate by chance, and no longer can be.
 
+In one run of `starved_open.json` on 32 cores, two hosts of four members caught up 13 s after their 35 and 31 s of starvation. The median p50 was 60 ms meanwhile, against the usual 29. That machine was nearly saturated,
+and we have not separated the sources' share of that from the laggards' own CPU time. Hosts of ten members, and a third of the hosts at once, were not measured.
+
 The budget of a source is a duty cycle, not a rate. A rate that protects a slow machine would stop a reader of incompressible traffic, 235 MB/s, from ever catching up. We left the 2 MiB in flight:
 at a round trip of 1 ms they allow 2 GB/s, and more would only lengthen the queue in front of the live traffic.
 

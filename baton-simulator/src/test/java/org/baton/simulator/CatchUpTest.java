@@ -177,11 +177,13 @@ class CatchUpTest {
           SimulatedMember laggard =
               isJoiner ? startSlowJoiner(cluster) : selectNonArchiving(cluster);
           cluster.getFaults().slowConsumer(laggard, MESSAGE_COST, FAULT_DURATION);
-          cluster.runFor(Duration.ofSeconds(12));
+          // The member's own memory holds the first seconds of a voter's backlog.
+          cluster.runFor(Duration.ofSeconds(isJoiner ? 12 : 3));
           assertThat(laggard.isRunning()).as("is running").isTrue();
 
-          assertThat(awaitTermination(cluster, laggard).cause())
-              .isEqualTo(Termination.Cause.EVICTED);
+          Termination termination = awaitTermination(cluster, laggard);
+          assertThat(termination.cause()).isEqualTo(Termination.Cause.EVICTED);
+          assertThat(termination.detail()).containsAnyOf("history", "retains");
         });
   }
 
