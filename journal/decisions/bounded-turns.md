@@ -70,3 +70,9 @@ A stuck member that is alone in its node is still not told: nothing else reads i
 The aim of four was not met. The third row tests other things than a node's life: a bulk connection, a link that the leader does not observe,
 or a member before any node exists. Moving `TransitTracker`'s ping into the table would give nodes that are not probed periodically a silence,
 which one lost frame would make permanent.
+
+## What remains
+
+A model-run test stopped both members of a host for 0.8 s at a time, with about 50 ms in between, on saturated CPUs and a cold JVM. In 1 of 12 tries, a takeover
+spanned a stop, and the host was evicted after 2 s of silence. Fifty punctual milliseconds look like a healthy host, so the timeout stretches too little there.
+No fix was tried, and no test in the repository shows it.
