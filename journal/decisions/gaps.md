@@ -84,3 +84,10 @@ at a round trip of 1 ms they allow 2 GB/s, and more would only lengthen the queu
 ## Tests
 
 `StreamGapTest` has the scripts, and `simulate --gaps` the seeds. The first logs of those seeds had 640 KiB. That is too small for their largest blocks: 16 of 60 seeds stalled or ran out of space, without a wrong delivery.
+
+**Every node keeps the backlog after all.** With only three keepers, L30 lost messages that the laggards' own nodes had received and then expired, which release 0.3.0 would have kept. So the expiry of 3 s is deleted, and every
+delegate and standby keeps whatever is unconsumed. The expected failure of L30 passes unchanged. The price is that in a memory-only group each node's memory depends on the lag again, up to `retentionBytes`. It is compressed and outside
+the shared log; its effect on the rate beside a starved host is not measured. A group with an archive is not affected.
+
+What is left needs the crash of every node that ever received a message, before a node that skipped it has read it. No design without a disk keeps that message. The laggards then terminate, and
+`groupOfLaggardsWhoseGapsAreLostEnds` now makes their nodes skip in order to reach that. Seed 5104127 shows the milder case, H80: the holders of a gap were a minority, and two running members were evicted.

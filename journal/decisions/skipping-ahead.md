@@ -73,3 +73,13 @@ In the simulator, the rate check of `StarvedHostTest` failed before this change,
 - A laggard whose gap nobody can serve is evicted. Before, it caught up from any node. It votes until then, and gets no view. That lasted 10 s, and failed one memory-only seed in 300,
   so it is now evicted a second after every source has denied having the gap.
 - `BudgetExemption` stays. The slots after the stable one must still be pulled, and the idle budget is 250 kB/s. Without it, two of six seeds of `SoleHolderRepairTest` miss their 5 s.
+
+## All slow-host changes together
+
+`docs/performance.md` has the alternating runs of `starved_open`. The gains of the single changes were not separated on real processes: skipping needs the gaps and the fixed log, and none ran alone at full size.
+Release 0.3.0 also broke `rejoin_as_new_member` in all three of its runs. CPU time per million deliveries was 1.99 to 2.17 s against 1.79 to 1.82, but the release delivered less.
+
+Two things are not understood. Before any fault, at 150,000 messages/s, the worst member's p99 of a typical second doubled, from 31 to 36 ms to 63 to 71, while the median rose by 1 ms. The periodic snapshots of the node side, the
+background verification of the archives and the larger working set of the log are suspects; none was tested. And one earlier run with 5% steal time had a p99 of 1.6 s during the burst, so the margin on 32 cores is thin.
+
+Before this, single runs of a development build of 0.2.0 had a goodput of 46% in `overload`, and resumed after 7.1 s in `faults_at_peak`, with stalls of up to 279 ms.

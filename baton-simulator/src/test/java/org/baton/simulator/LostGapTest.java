@@ -16,7 +16,6 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -36,9 +35,6 @@ final class LostGapTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "L30: a removal does not wait until a new keeper has copied the history",
-      failure = "timeout of .* for: delivery of the accepted messages")
   void laggardsOutliveMembersThatCrashBeforeAnyCopyArrives() {
     assertLaggardsDeliverEverything(MEMORY_ONLY, LostGapTest::dropBulkFrames);
   }
@@ -51,7 +47,9 @@ final class LostGapTest {
     new Simulation(1, MEMORY_ONLY, null)
         .run(
             cluster -> {
+              cluster.getWorld().setMaxRepairTailBytes(0);
               List<SimulatedMember> laggards = createBacklogs(cluster);
+              makeNodesSkip(cluster, laggards);
               dropBulkFrames(cluster);
               crashOneByOne(cluster, laggards);
               cluster.runFor(Duration.ofSeconds(30));
@@ -113,6 +111,16 @@ final class LostGapTest {
     cluster.getWorkload().stop();
     cluster.runFor(Duration.ofSeconds(1));
     return laggards;
+  }
+
+  /** Adds messages that the nodes of {@code laggards} never receive. */
+  private static void makeNodesSkip(Cluster cluster, List<SimulatedMember> laggards) {
+    cluster.getWorkload().start(LOAD);
+    cluster.getFaults().partition(laggards, false, Duration.ofMillis(1700));
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.getWorkload().stop();
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(laggards).allMatch(it -> it.getStatus().counters().get("node_skips") > 0);
   }
 
   /** Each member but the {@code laggards} crashes after the removal of the previous one. */

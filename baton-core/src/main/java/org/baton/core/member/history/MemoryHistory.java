@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * A member's part of the history of a memory-only group: the slots that some member has yet to
  * consume, with their compressed blocks, within {@code retentionBytes}. Thread-safe.
  *
- * <p>Three <b>long keepers</b> keep all of those. Every delegate and standby also keeps what covers
- * a tolerated pause of those three.
+ * <p>Every delegate and standby keeps those of its own stream, so that they outlive any other
+ * nodes. Three <b>long keepers</b> also copy what they lack, and are asked first.
  */
 public final class MemoryHistory implements HistoryStore {
   private static final int LONG_KEEPER_COUNT = 3;
@@ -42,21 +42,11 @@ public final class MemoryHistory implements HistoryStore {
   /** Such a member reads its next batch only when its application has consumed the last ones. */
   private static final long READER_HOLD_NANOS = SECONDS.toNanos(60);
 
-  private static final long SHORT_RETENTION_NANOS =
-      2 * TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
-
-  /** Nothing expires below this size, which covers the loss of the long keepers at a lower rate. */
-  private static final long MIN_EXPIRY_BYTES = 64 << 20;
-
-  /** The most that one slot ages the history, so that nothing expires while the group stalls. */
-  private static final long MAX_SLOT_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
-
   /** The version of the archive's format that {@link ArchivedSlot#encode} writes. */
   private static final int FORMAT_VERSION = 4;
 
   /** {@code bytes} are the result of {@link EntryBatch#encodeEntry}. */
-  private record KeptEntry(
-      ArchivePosition previous, ArchivePosition position, ByteBuf bytes, long expiryNanos) {}
+  private record KeptEntry(ArchivePosition previous, ArchivePosition position, ByteBuf bytes) {}
 
   /** The slots after {@code afterSlot}, up to the archived {@code lastSlot}. */
   record Hole(long afterSlot, long lastSlot) {}
@@ -65,19 +55,13 @@ public final class MemoryHistory implements HistoryStore {
   private final BooleanSupplier isDelegate;
   private final TreeMap<Long, KeptEntry> entriesBySlot = new TreeMap<>();
   private @Nullable GroupState state;
-  private boolean keepsLong;
-  private boolean keepsShort;
+  private boolean isKeeper;
   private long keptBytes;
   private long consumedSlot;
   private long lastArchivedSlot;
 
   /** Until this time, the entries up to {@link #consumedSlot} stay. */
   private long holdEndNanos;
-
-  private long lastSlotNanos;
-
-  /** A clock that advances only with traffic. */
-  private long trafficNanos;
 
   private boolean closed;
 
@@ -123,8 +107,7 @@ public final class MemoryHistory implements HistoryStore {
       }
       state = entry.state();
       long selfId = local.self().id();
-      keepsLong = selectLongKeeperIds(state.membership()).contains(selfId);
-      keepsShort =
+      isKeeper = selectLongKeeperIds(state.membership()).contains(selfId) ||
           state
               .membership()
               .findNodeOf(selfId)
@@ -132,17 +115,10 @@ public final class MemoryHistory implements HistoryStore {
               .isPresent();
     }
     lastArchivedSlot = entry.slot().getSlotIndex();
-    long nowNanos = local.platform().nanoTime();
-    trafficNanos += Math.clamp(nowNanos - lastSlotNanos, 0, MAX_SLOT_NANOS);
-    lastSlotNanos = nowNanos;
-    if (keepsLong || keepsShort || isDelegate.getAsBoolean()) {
+    if (isKeeper || isDelegate.getAsBoolean()) {
       keepEntry(previous, entry.getPosition(), entry.toArchivedSlot());
     }
-    while (!entriesBySlot.isEmpty()
-        && (keptBytes > local.config().retentionBytes()
-            || (!keepsLong
-                && keptBytes > MIN_EXPIRY_BYTES
-                && entriesBySlot.firstEntry().getValue().expiryNanos() < trafficNanos))) {
+    while (keptBytes > local.config().retentionBytes()) {
       removeOldestEntry();
     }
   }
@@ -204,8 +180,7 @@ public final class MemoryHistory implements HistoryStore {
       return;
     }
 
-    long expiryNanos = keepsLong ? Long.MAX_VALUE : trafficNanos + SHORT_RETENTION_NANOS;
-    entriesBySlot.put(position.slotIndex(), new KeptEntry(previous, position, bytes, expiryNanos));
+    entriesBySlot.put(position.slotIndex(), new KeptEntry(previous, position, bytes));
     keptBytes += bytes.readableBytes();
   }
 
