@@ -68,7 +68,7 @@ final class SeedTest {
       value = "H80: members that have skipped are evicted when the keepers of their gap are gone",
       failure =
           "Expecting empty but was: \\[(crash_removal_within_5_s: [^,]* without it: never, )+"
- + "(no_false_eviction: [^,]*, [^,]*, [^,]*EVICTED, [^\\]]* retains [^\\]]*\\]{3}(, )?)+\\]")
+              + "(no_false_eviction: [^,]*, [^,]*, [^,]*EVICTED, [^\\]]* retains [^\\]]*\\]{3}(, )?)+\\]")
   void membersWithAGapOutliveTheLossOfAMinority() {
     assertThat(RandomRun.run(5_104_127, 0, null).violations()).isEmpty();
   }

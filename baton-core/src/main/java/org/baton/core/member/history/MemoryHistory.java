@@ -107,12 +107,13 @@ public final class MemoryHistory implements HistoryStore {
       }
       state = entry.state();
       long selfId = local.self().id();
-      isKeeper = selectLongKeeperIds(state.membership()).contains(selfId) ||
-          state
-              .membership()
-              .findNodeOf(selfId)
-              .filter(it -> it.isDelegateOrStandby(selfId))
-              .isPresent();
+      isKeeper =
+          selectLongKeeperIds(state.membership()).contains(selfId)
+              || state
+                  .membership()
+                  .findNodeOf(selfId)
+                  .filter(it -> it.isDelegateOrStandby(selfId))
+                  .isPresent();
     }
     lastArchivedSlot = entry.slot().getSlotIndex();
     if (isKeeper || isDelegate.getAsBoolean()) {
