@@ -55,3 +55,5 @@ Debian 12 has neither JDK 25 nor Node.js 20, so those two remain prerequisites.
 The checks had grown to 29 minutes on 32 cores, most of it tests on real time that ran one after another and mostly waited. Surefire now forks one JVM for every eight cores
 in those modules, so two cores still get one. The simulator keeps one JVM with its threads. Running whole modules in parallel was not tried: Maven orders them by their dependencies,
 and the longest two depend on nearly all others.
+
+Beside other work, two runs took 23 and 25 minutes. The analysers take the first three, and the planted bugs are the longest search.
