@@ -76,7 +76,10 @@ final class SeedTest {
   @Test
   @KnownIssue(
       value = "H81: control records exhaust the reserve of a small log, and its delegate fails",
-      failure = "Expecting empty but was: \\[member_failed: [^,]* has no space for a record [^,]*" + "(, (caused by|no_deadlock:) [^,]*(" + ", and \\d+ are accepted|, m\\S* sent [^,]*, and [^,]*)?)+\\]")
+      failure =
+          "Expecting empty but was: \\[member_failed: [^,]* has no space for a record [^,]*"
+              + "(, (caused by|no_deadlock:) [^,]*("
+              + ", and \\d+ are accepted|, m\\S* sent [^,]*, and [^,]*)?)+\\]")
   void smallLogFailsNoDelegate() {
     assertThat(RandomRun.run(68, RunSettings.draw(68, 0).withGaps(), null).violations()).isEmpty();
   }
