@@ -57,3 +57,4 @@ in those modules, so two cores still get one. The simulator keeps one JVM with i
 and the longest two depend on nearly all others.
 
 Beside other work, two runs took 23 and 25 minutes. The analysers take the first three, and the planted bugs are the longest search.
+One of them, a truncated file that counts as synced, was found at seeds 4, 511 and 443 on three successive commits, and on a fourth not within 15 minutes. It now has a script, which shows a split order at once.

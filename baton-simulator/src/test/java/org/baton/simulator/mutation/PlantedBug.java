@@ -114,7 +114,6 @@ enum PlantedBug {
   Search getSearch() {
     return switch (this) {
       case DIRECTORY_ANSWERS_FOR_TWO_MEMBERS,
-          TRUNCATED_FILE_COUNTS_AS_SYNCED,
           DELIVERY_BEFORE_DURABILITY,
           MINORITY_OF_ARCHIVES_SUFFICES ->
           Search.ARCHIVE_SEEDS;
@@ -135,6 +134,7 @@ enum PlantedBug {
       case SUCCESSOR_RESUMES_INSTANCES -> Search.TAKEOVER_IN_TRIAL;
       case NEW_ARCHIVES_COUNT_BEFORE_RECORD -> Search.POWER_LOSS_IN_ARCHIVE_CHANGE;
       case RESTART_MARGIN_WITHOUT_STALE_DIRECTORY -> Search.RESTORED_DIRECTORY;
+      case TRUNCATED_FILE_COUNTS_AS_SYNCED -> Search.POWER_LOSS_AFTER_TRUNCATION;
       case REPLAY_BEFORE_COPY -> Search.POWER_LOSS_IN_REPLAY;
       default -> className.startsWith("node/log/") ? Search.LEADER_CHURN_SEEDS : Search.HARSH_SEEDS;
     };

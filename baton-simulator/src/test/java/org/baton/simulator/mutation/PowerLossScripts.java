@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.NodeDisk;
 
@@ -33,6 +34,25 @@ final class PowerLossScripts {
     cluster.getDirectories().restoreDirectory(archives.get(1), backup);
     startNodes(List.of(archives.get(2)));
     cluster.runFor(TIMEOUT);
+    startNodes(List.of());
+  }
+
+  /** Only a truncated archive and one that will be an old copy can sync the last messages. */
+  void losePowerAfterTruncation() {
+    cluster.getWorkload().stop();
+    cluster.runFor(Duration.ofSeconds(1));
+    SimulatedDisk backup = cluster.getDirectories().copyDirectory(archives.get(1));
+    getDisk(archives.get(0)).setHung(true);
+    SimulatedDisk files = getDisk(archives.get(2)).getFiles();
+    for (String name : List.copyOf(files.listFiles())) {
+      if (name.endsWith(".segment")) {
+        files.truncateFile(name, files.getSize(name) / 2);
+      }
+    }
+    cluster.getWorkload().start(Workload.Settings.steady(50));
+    cluster.runFor(Duration.ofMillis(200));
+    losePower();
+    cluster.getDirectories().restoreDirectory(archives.get(1), backup);
     startNodes(List.of());
   }
 

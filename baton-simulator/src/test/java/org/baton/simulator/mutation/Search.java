@@ -31,6 +31,7 @@ enum Search {
   TAKEOVER_AT_EACH_STEP,
   TAKEOVER_AFTER_PROMISE,
   RESTORED_DIRECTORY,
+  POWER_LOSS_AFTER_TRUNCATION,
   POWER_LOSS_IN_REPLAY,
   POWER_LOSS_IN_ARCHIVE_CHANGE;
 
@@ -58,6 +59,8 @@ enum Search {
       case TAKEOVER_AT_EACH_STEP ->
           runOnThreeNodes(1, cluster -> TakeoverSituation.PROPOSAL.stopAfter(cluster, seed, false));
       case RESTORED_DIRECTORY -> runScript(seed, PowerLossScripts::restartWithRestoredDirectory);
+      case POWER_LOSS_AFTER_TRUNCATION ->
+          runScript(seed, PowerLossScripts::losePowerAfterTruncation);
       case POWER_LOSS_IN_REPLAY -> runScript(seed, PowerLossScripts::losePowerInReplay);
       case POWER_LOSS_IN_ARCHIVE_CHANGE ->
           runScript(seed, PowerLossScripts::losePowerInArchiveChange);
@@ -137,6 +140,7 @@ enum Search {
           POWER_LOSS_AFTER_TAKEOVER,
           TAKEOVER_AFTER_PROMISE,
           RESTORED_DIRECTORY,
+          POWER_LOSS_AFTER_TRUNCATION,
           POWER_LOSS_IN_REPLAY,
           POWER_LOSS_IN_ARCHIVE_CHANGE ->
           20;
