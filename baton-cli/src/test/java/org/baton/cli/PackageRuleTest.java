@@ -19,7 +19,7 @@ class PackageRuleTest {
   /** The packages below {@code org.baton.core}, from the lowest layer to the highest. */
   private static final List<List<String>> LAYERS =
       List.of(
-          List.of("text", "timing", "memory", "platform", "stack", "system"),
+          List.of("text", "timing", "latency", "memory", "platform", "stack", "system"),
           List.of("state", "block", "slot", "credit", "service"),
           List.of("storage"),
           List.of("node"),

@@ -1,5 +1,6 @@
 package org.baton.monitor;
 
+import java.util.stream.LongStream;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -20,7 +21,7 @@ import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.core.assembly.ManagedMember;
-import org.baton.core.member.diagnostics.LatencyHistogram;
+import org.baton.core.latency.LatencyHistogram;
 import org.baton.core.node.health.MemberHealth;
 import org.baton.runtime.admin.MemberReport;
 
@@ -30,6 +31,17 @@ import org.baton.runtime.admin.MemberReport;
  */
 final class MemberMetrics {
   private static final String PREFIX = "baton_";
+
+  /** Some of the bounds of {@link LatencyHistogram}, because each costs a series. */
+  private static final long[] BUCKET_BOUNDS_NANOS =
+      LongStream.concat(
+              LongStream.of(
+                      100, 200, 300, 500, 700, 1000, 2000, 3000, 5000, 7000, 10_000, 15_000, 20_000,
+                      30_000, 50_000, 70_000, 100_000, 150_000, 200_000, 300_000, 500_000, 700_000,
+                      1_000_000, 1_500_000, 2_000_000, 3_000_000, 5_000_000, 10_000_000)
+                  .map(micros -> 1000 * micros),
+              LongStream.of(Long.MAX_VALUE))
+          .toArray();
 
   /** The entries of {@link MemberStatus#counters} that are not cumulative, with their help. */
   private static final Map<String, String> GAUGE_HELP =
@@ -142,24 +154,41 @@ final class MemberMetrics {
     }
     addCounter("sends_refused", "The sends that this member refused.", refusalCounts);
 
-    LatencyHistogram latencies = member.getSendLatencies();
+    addHistograms(
+        "send_latency_seconds",
+        "The time from a send on this member to its acceptance.",
+        Map.of(groupLabels, member.getSendLatencies()));
+
+    Map<Labels, LatencyHistogram> stages = new HashMap<>();
+    member
+        .getStageLatencies()
+        .forEach((stage, it) -> stages.put(groupLabels.add("stage", stage.getLabel()), it));
+    addHistograms(
+        "stage_latency_seconds",
+        "The parts of the time from a send on this member to its callback, from a sample.",
+        stages);
+  }
+
+  private void addHistograms(String name, String help, Map<Labels, LatencyHistogram> values) {
     double[] upperBounds =
-        DoubleStream.concat(
-                LatencyHistogram.UPPER_BOUNDS_MILLIS.stream().mapToDouble(millis -> millis / 1e3),
-                DoubleStream.of(Double.POSITIVE_INFINITY))
+        LongStream.of(BUCKET_BOUNDS_NANOS)
+            .mapToDouble(it -> it == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : (double) it / 1e9)
             .toArray();
-    snapshots.add(
-        HistogramSnapshot.builder()
-            .name(PREFIX + "send_latency_seconds")
-            .help("The time from a send on this member to its acceptance.")
-            .dataPoint(
-                HistogramDataPointSnapshot.builder()
-                    .labels(groupLabels)
-                    .classicHistogramBuckets(
-                        ClassicHistogramBuckets.of(upperBounds, latencies.counts()))
-                    .sum(latencies.sumSeconds())
-                    .build())
-            .build());
+    var histograms = HistogramSnapshot.builder().name(PREFIX + name).help(help);
+    values.forEach(
+        (labels, histogram) -> {
+          long[] counts = LongStream.of(BUCKET_BOUNDS_NANOS).map(histogram::countUpTo).toArray();
+          for (int index = counts.length - 1; index > 0; index--) {
+            counts[index] -= counts[index - 1];
+          }
+          histograms.dataPoint(
+              HistogramDataPointSnapshot.builder()
+                  .labels(labels)
+                  .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, counts))
+                  .sum(histogram.sumSeconds())
+                  .build());
+        });
+    snapshots.add(histograms.build());
   }
 
   private void addStatusCounter(String name, long value) {

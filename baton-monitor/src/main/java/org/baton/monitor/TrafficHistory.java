@@ -7,7 +7,7 @@ import java.util.OptionalDouble;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
 import org.baton.core.assembly.ManagedMember;
-import org.baton.core.member.diagnostics.LatencyHistogram;
+import org.baton.core.latency.LatencyHistogram;
 import org.jspecify.annotations.Nullable;
 
 /** The recent throughput and latency, for the web page. Thread-safe. */

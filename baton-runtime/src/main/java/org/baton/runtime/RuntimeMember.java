@@ -1,5 +1,6 @@
 package org.baton.runtime;
 
+import org.baton.core.latency.Stage;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -33,7 +34,7 @@ import org.baton.core.assembly.ManagedMember;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.block.Compressors;
 import org.baton.core.member.diagnostics.Diagnostics;
-import org.baton.core.member.diagnostics.LatencyHistogram;
+import org.baton.core.latency.LatencyHistogram;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.send.PipelinedSender;
 import org.baton.core.platform.ModuleLoader;
@@ -259,6 +260,11 @@ final class RuntimeMember implements ManagedMember {
   @Override
   public LatencyHistogram getSendLatencies() {
     return member.getSendLatencies();
+  }
+
+  @Override
+  public Map<Stage, LatencyHistogram> getStageLatencies() {
+    return member.getStageLatencies();
   }
 
   @Override

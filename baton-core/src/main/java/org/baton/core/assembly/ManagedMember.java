@@ -1,5 +1,7 @@
 package org.baton.core.assembly;
 
+import org.baton.core.latency.Stage;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -7,7 +9,7 @@ import java.util.function.LongSupplier;
 import org.baton.api.Member;
 import org.baton.api.Refusal;
 import org.baton.core.member.diagnostics.Diagnostics;
-import org.baton.core.member.diagnostics.LatencyHistogram;
+import org.baton.core.latency.LatencyHistogram;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.send.PipelinedSender;
 
@@ -48,6 +50,9 @@ public interface ManagedMember extends Member {
 
   /** Returns the times from send to acceptance of all of this member's messages so far. */
   LatencyHistogram getSendLatencies();
+
+  /** Returns the cumulative histogram of each stage, from a sample of this member's messages. */
+  Map<Stage, LatencyHistogram> getStageLatencies();
 
   /** Returns how many sends this member has refused for {@code reason}. */
   long getRefusalCount(Refusal reason);

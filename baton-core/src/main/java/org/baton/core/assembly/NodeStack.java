@@ -180,6 +180,7 @@ public final class NodeStack {
       stream.publish(snapshots.describeGap());
     }
     network.publishChangedLinks(stream);
+    stream.publishFirst(health.getRunTracer().takeTraces());
 
     List<StreamRecord> records = stream.takeRecords();
     log.endStream(store);

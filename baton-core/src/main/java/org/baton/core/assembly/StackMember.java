@@ -1,5 +1,8 @@
 package org.baton.core.assembly;
 
+import org.baton.core.latency.MessageTracer;
+import org.baton.core.latency.Stage;
+import java.util.Map;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +28,7 @@ import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.diagnostics.Diagnostics;
-import org.baton.core.member.diagnostics.LatencyHistogram;
+import org.baton.core.latency.LatencyHistogram;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.member.lifecycle.Lifecycle;
@@ -51,6 +54,7 @@ public final class StackMember implements ManagedMember {
   private final String group;
   private final boolean permitsOperatorSends;
   private final SendQueue sendQueue;
+  private final MessageTracer tracer;
   private final Runnable sendQueueCheck;
   private final SnapshotDelay snapshotDelay;
   private final Lifecycle lifecycle;
@@ -73,6 +77,8 @@ public final class StackMember implements ManagedMember {
             this::notifySendQueued);
     sendQueue.setResultListener(platform::recordResultProgress);
     sendQueueCheck = sendQueue::throwIfFailed;
+    tracer = local.tracer();
+    sendQueue.setTracer(tracer);
     snapshotDelay = new SnapshotDelay(platform::nanoTime);
     DeliveryQueue deliveryQueue =
         new DeliveryQueue(
@@ -81,6 +87,7 @@ public final class StackMember implements ManagedMember {
             platform.getDeliveryExecutor(),
             snapshotDelay,
             new DeliveryObserver());
+    deliveryQueue.setMessageListener(tracer::recordDelivery);
     sendQueue.watchCallbacks(
         deliveryQueue::getCallbackPosition,
         () ->
@@ -261,6 +268,11 @@ public final class StackMember implements ManagedMember {
   @Override
   public LatencyHistogram getSendLatencies() {
     return driver.getOutput().getSendLatencies();
+  }
+
+  @Override
+  public Map<Stage, LatencyHistogram> getStageLatencies() {
+    return tracer.getHistograms();
   }
 
   @Override

@@ -18,6 +18,7 @@ public final class SealedRun {
   private final ByteBuffer messages;
   private @Nullable ByteBuf owner;
   private boolean full;
+  private boolean sampled;
   private boolean released;
 
   /** {@code messages} must not change before {@link #release}. */
@@ -30,18 +31,20 @@ public final class SealedRun {
 
   /** Reads what {@link #writeTo} wrote, and retains {@code source} until {@link #release}. */
   public static SealedRun readFrom(long senderId, ByteBuf source) {
+    boolean sampled = source.readBoolean();
     var run = new SealedRun(senderId, source.readLong(), source.readInt(), source.nioBuffer());
+    run.sampled = sampled;
     run.owner = source.retain();
     return run;
   }
 
   /** Writes the {@link #getEncodedByteCount} bytes in which a follower passes this run on. */
   public void writeTo(ByteBuffer target) {
-    target.putLong(firstSequence).putInt(messageCount).put(getMessages());
+    target.put((byte) (sampled ? 1 : 0)).putLong(firstSequence).putInt(messageCount).put(getMessages());
   }
 
   public int getEncodedByteCount() {
-    return Long.BYTES + Integer.BYTES + getByteCount();
+    return 1 + Long.BYTES + Integer.BYTES + getByteCount();
   }
 
   public long getSenderId() {
@@ -67,6 +70,15 @@ public final class SealedRun {
   /** Records that its sender has another run ready. */
   public void markFull() {
     full = true;
+  }
+
+  /** The node times a sampled run for its sender. */
+  public void setSampled(boolean value) {
+    sampled = value;
+  }
+
+  public boolean isSampled() {
+    return sampled;
   }
 
   public boolean isFull() {

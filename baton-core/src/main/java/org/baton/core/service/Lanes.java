@@ -66,6 +66,9 @@ public interface Lanes {
   /** Returns a block that is held and not stable. */
   Block getBlock(BlockId id);
 
+  /** Returns the platform time at which a block was stored, or 0 unless it is held. */
+  long getArrivalNanos(BlockId id);
+
   /** Returns the nodes to which multicast modules have sent runs or blocks. */
   List<Peer> listRouteDestinations();
 

@@ -4,8 +4,8 @@ import org.baton.spi.Service;
 
 /** The state of this member's sending side. */
 public interface Outbox {
-  Service<Outbox, Service.None, Service.None> SERVICE =
-      Service.of(Outbox.class, Service.None.class, Service.None.class);
+  Service<Outbox, Service.None, Events> SERVICE =
+      Service.of(Outbox.class, Service.None.class, Events.class);
 
   /** Tells whether the latest runs were ordered only after they bypassed the multicast module. */
   boolean dependsOnBypass();
@@ -15,4 +15,10 @@ public interface Outbox {
 
   /** A fault of the network explains the bypasses so far. */
   void forgetBypasses();
+
+  /** The notifications. */
+  interface Events {
+    /** A sampled run went to the multicast module at the platform time {@code sentNanos}. */
+    void onSampledRunSent(long senderId, long firstSequence, long sentNanos);
+  }
 }

@@ -1,5 +1,6 @@
 package org.baton.core.service;
 
+import org.baton.core.latency.RunTrace;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -92,6 +93,9 @@ public sealed interface StreamRecord {
 
   /** The preceding slot contains a {@link Command.MarkRecord}. */
   record MarkerRequested(long revision) implements Notice {}
+
+  /** A sampled run has become durable. Precedes the {@link Durable} that says so. */
+  record Traced(RunTrace trace) implements Notice {}
 
   /** The effect of a slot's commands. */
   sealed interface StateChange {

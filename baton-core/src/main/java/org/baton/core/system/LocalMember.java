@@ -1,5 +1,6 @@
 package org.baton.core.system;
 
+import org.baton.core.latency.MessageTracer;
 import org.baton.api.Application;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
@@ -22,14 +23,15 @@ public record LocalMember(
     boolean hasState,
     Platform platform,
     Counters counters,
-    TurnBudget turnBudget) {
+    TurnBudget turnBudget,
+    MessageTracer tracer) {
   public LocalMember(
       Peer self, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
-    this(self, self, config, hasState, platform, counters, new TurnBudget(platform::nanoTime));
+    this(self, self, config, hasState, platform, counters, new TurnBudget(platform::nanoTime), new MessageTracer(self.id(), platform::nanoTime));
   }
 
   public LocalMember withSelf(Peer newSelf) {
-    return new LocalMember(newSelf, member, config, hasState, platform, counters, turnBudget);
+    return new LocalMember(newSelf, member, config, hasState, platform, counters, turnBudget, tracer);
   }
 
   /** Runs on the delivery thread. */

@@ -349,6 +349,7 @@ final class ArchiveSession {
         () -> open.commit(batch),
         commit -> {
           long durationNanos = Math.max(clock.getNanos() - startNanos, 1);
+          local.tracer().recordArchiveWrite(durationNanos);
           double bytesPerNano = (double) estimatedBytes / durationNanos;
           batchLimitBytes =
               Math.max((long) (bytesPerNano * BATCH_DURATION.toNanos()), MIN_BATCH_LIMIT_BYTES);

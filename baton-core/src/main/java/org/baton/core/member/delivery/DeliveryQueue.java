@@ -1,5 +1,6 @@
 package org.baton.core.member.delivery;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   private final SlotBacklog backlog;
   private final List<SnapshotRequest> snapshotRequests = new ArrayList<>();
+  private Consumer<Message> messageListener = _ -> {};
   private @Nullable Step restoreStep;
   private @Nullable Step finalStep;
   private volatile boolean running;
@@ -84,6 +86,11 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
     this.executor = executor;
     this.snapshotDelay = snapshotDelay;
     this.observer = observer;
+  }
+
+  /** {@code listener} precedes each message's callback. Called before the first slot. */
+  public synchronized void setMessageListener(Consumer<Message> listener) {
+    messageListener = listener;
   }
 
   synchronized void addSlots(List<ExecutedSlot> newSlots) {
@@ -347,6 +354,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
               "the next message has index " + message.index() + ", not " + nextIndex);
         }
         nextIndex++;
+        messageListener.accept(message);
         application.onMessage(message);
         consumedIndex.setOpaque(message.index());
       }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 import org.baton.api.ArchiveMember;
-import org.baton.core.member.diagnostics.LatencyHistogram;
+import org.baton.core.latency.LatencyHistogram;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.diagnostics.SendLatencyRecorder;
 import org.baton.core.member.history.MemoryHistory;

@@ -1,5 +1,6 @@
 package org.baton.core.member.delivery;
 
+import org.baton.core.latency.MessageTracer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -36,6 +37,7 @@ public final class StreamConsumer {
   private final Peer self;
   private final LongSupplier clock;
   private final DurableOutput output;
+  private final MessageTracer tracer;
   private final Counters.Counter gapCount;
   private final Consumer<Consumer<OwnNode.Events>> notifier;
   private final Consumer<Termination> terminator;
@@ -71,6 +73,7 @@ public final class StreamConsumer {
     this.self = local.self();
     this.clock = local.platform()::nanoTime;
     this.output = output;
+    this.tracer = local.tracer();
     this.gapCount = local.counters().register("stream_gaps");
     this.notifier = notifier;
     this.terminator = terminator;
@@ -99,6 +102,7 @@ public final class StreamConsumer {
         output.getMemoryHistory().releaseEntries(latest.consumedSlot());
       }
       case StreamRecord.Closed closed -> onClosed(closed);
+      case StreamRecord.Traced traced -> tracer.recordTrace(traced.trace());
       case StreamRecord.MarkerRequested(long revision) -> revisionToMark = revision;
       case StreamRecord.BarrierExecuted(var barrier) -> {
         if (barrier.memberId() == self.id() && departure == null) {

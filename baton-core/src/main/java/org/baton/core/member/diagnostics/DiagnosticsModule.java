@@ -60,6 +60,7 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
   private final HealthQueries queries;
   private final EventLog eventLog;
   private final OwnNode node;
+  private final LatencyReporter latencyReporter;
   private long epochBoundarySlot;
   private @Nullable Deployment deployment;
   private @Nullable Roster roster;
@@ -81,6 +82,7 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
     this.queries = new HealthQueries(context, local.self(), inspector);
     this.eventLog = new EventLog(local);
     this.node = context.require(OwnNode.SERVICE);
+    this.latencyReporter = new LatencyReporter(context, local);
     context.subscribe(OwnNode.SERVICE, this);
   }
 
@@ -115,6 +117,7 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
             : OptionalLong.empty();
     roster = newRoster;
     deployment = state.deployment();
+    latencyReporter.updateMembership(state.membership());
     queries.setCoordinators(newRoster.getCoordinators());
   }
 

@@ -1,5 +1,7 @@
 package org.baton.core.member.diagnostics;
 
+import org.baton.core.latency.LatencyHistogram;
+import org.baton.core.latency.HistogramRecorder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -15,15 +17,11 @@ import java.util.function.LongSupplier;
  * previous wake-up share that time.
  */
 public final class SendLatencyRecorder {
-  private static final long[] UPPER_BOUNDS_NANOS =
-      LatencyHistogram.UPPER_BOUNDS_MILLIS.stream().mapToLong(MILLISECONDS::toNanos).toArray();
-
   private record Batch(long lastSequence, long queuedNanos) {}
 
   private final LongSupplier clock;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
-  private final AtomicLongArray counts = new AtomicLongArray(LatencyHistogram.BUCKET_COUNT);
-  private final AtomicLong sumMicros = new AtomicLong();
+  private final HistogramRecorder latencies = new HistogramRecorder();
   private long queuedSequence;
   private long countedSequence;
 
@@ -45,18 +43,13 @@ public final class SendLatencyRecorder {
       Batch batch =
           batches.element().lastSequence() <= sequence ? batches.remove() : batches.element();
       long messageCount = Math.min(batch.lastSequence(), sequence) - countedSequence;
-      long latencyNanos = clock.getAsLong() - batch.queuedNanos();
-      int position = Arrays.binarySearch(UPPER_BOUNDS_NANOS, latencyNanos);
-      counts.addAndGet(position < 0 ? -position - 1 : position, messageCount);
-      sumMicros.addAndGet(messageCount * NANOSECONDS.toMicros(latencyNanos));
+      latencies.recordLatency(clock.getAsLong() - batch.queuedNanos(), messageCount);
       countedSequence += messageCount;
     }
   }
 
   /** Thread-safe. */
   public LatencyHistogram getHistogram() {
-    long[] copy = new long[counts.length()];
-    Arrays.setAll(copy, counts::get);
-    return new LatencyHistogram(copy, sumMicros.doubleValue() / 1e6);
+    return latencies.getHistogram();
   }
 }

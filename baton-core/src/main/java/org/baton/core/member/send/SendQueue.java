@@ -1,5 +1,6 @@
 package org.baton.core.member.send;
 
+import org.baton.core.latency.MessageTracer;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.nio.ByteBuffer;
@@ -70,6 +71,7 @@ public final class SendQueue implements SendPort {
   private volatile long acceptedSequence;
   private volatile Runnable resultListener = () -> {};
   private @Nullable Runnable acceptanceListener;
+  private MessageTracer tracer;
   private boolean consumerIdle = true;
   private boolean isWaitingForCredit;
   private boolean opened;
@@ -93,6 +95,11 @@ public final class SendQueue implements SendPort {
     this.resultExecutor = resultExecutor;
     this.threadRole = threadRole;
     this.wakeConsumer = wakeConsumer;
+    this.tracer = new MessageTracer(senderId, clock);
+  }
+
+  public synchronized void setTracer(MessageTracer memberTracer) {
+    tracer = memberTracer;
   }
 
   /** See {@link CallbackWaits#watchCallbacks}. */
@@ -144,6 +151,7 @@ public final class SendQueue implements SendPort {
       PendingResult result =
           future == null ? null : new PendingResult(new MessageId(senderId, sequence), future);
       runs.prepareAppend(length);
+      tracer.recordSend(sequence);
       try {
         runs.appendMessage(payload);
         credit.recordQueued(SealedRun.LENGTH_BYTES + length);
@@ -267,6 +275,7 @@ public final class SendQueue implements SendPort {
       consumerIdle = takenSequence == lastSequence;
       isWaitingForCredit = !consumerIdle;
     } else {
+      run.setSampled(tracer.hasSampleIn(run.getFirstSequence(), run.getLastSequence()));
       callbackWaits.recordRun(run);
       takenSequence = run.getLastSequence();
       credit.recordSent(run, clock.getAsLong());

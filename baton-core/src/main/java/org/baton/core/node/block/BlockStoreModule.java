@@ -1,5 +1,6 @@
 package org.baton.core.node.block;
 
+import org.baton.core.platform.Platform;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -67,6 +68,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final Peer self;
   private final ByteBufAllocator allocator;
   private final Clock clock;
+  private final Platform platform;
   private final ReliableMulticast multicast;
   private final Lanes.Events events;
   private final BulkChannel<BlockFrame> channel;
@@ -107,6 +109,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public BlockStoreModule(ModuleContext context, LocalMember local, boolean isLive) {
     this.context = context;
     this.self = local.self();
+    this.platform = local.platform();
     this.allocator = local.platform().getNetwork().getAllocator();
     this.clock = context.require(Clock.SERVICE);
     this.multicast = context.require(ReliableMulticast.SERVICE);
@@ -348,6 +351,12 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       throw new IllegalStateException(id + " is not held");
     }
     return entry.block;
+  }
+
+  @Override
+  public long getArrivalNanos(BlockId id) {
+    Lane.Entry entry = findEntry(id);
+    return entry == null ? 0 : entry.arrivalNanos;
   }
 
   @Override
@@ -602,6 +611,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   private Lane.Entry store(Lane lane, Block block) {
     Lane.Entry entry = new Lane.Entry(block, clock.getNanos());
+    entry.arrivalNanos = platform.nanoTime();
     repair.recordStored(block.getByteCount());
     storedBytes += block.getByteCount();
     retainedBytes += block.getByteCount();

@@ -27,6 +27,9 @@ final class Lane implements RepairableLane {
     /** The header with the highest attempt that was received or sent. */
     BlockFrame.@Nullable Push latest;
 
+    /** {@link #storedNanos} in platform time. */
+    long arrivalNanos;
+
     /** The copies that multicast modules have sent. */
     int forwardedCount;
 

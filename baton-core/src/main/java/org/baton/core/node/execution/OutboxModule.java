@@ -1,5 +1,6 @@
 package org.baton.core.node.execution;
 
+import org.baton.core.platform.Platform;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -86,6 +87,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final Peer self;
   private final SendPort ownSends;
   private final Clock clock;
+  private final Platform platform;
+  private final Outbox.Events events;
   private final WallClock wallClock;
   private final ReliableMulticast multicast;
   private final BlockStore store;
@@ -115,6 +118,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   public OutboxModule(ModuleContext context, LocalMember local, SendPort ownSends) {
     this.self = local.self();
     this.ownSends = ownSends;
+    this.platform = local.platform();
+    this.events = context.getNotifier(Outbox.SERVICE);
     this.batchIntervalNanos = local.config().batchInterval().toNanos();
     this.clock = context.require(Clock.SERVICE);
     this.wallClock = context.require(WallClock.SERVICE);
@@ -369,6 +374,9 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       } else {
         runs.add(run);
         byteCount += run.getByteCount();
+        if (run.isSampled()) {
+          events.onSampledRunSent(run.getSenderId(), run.getFirstSequence(), platform.nanoTime());
+        }
       }
     }
     if (!runs.isEmpty()) {

@@ -34,6 +34,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
   private final SuspicionVerifier verifier;
   private final HealthInspector inspector;
   private final LinkChecker linkChecker;
+  private final RunTracer runTracer;
   private @Nullable Roster roster;
   private Set<Long> voterIds = Set.of();
 
@@ -48,7 +49,12 @@ public final class HealthModule implements ProtocolModule, Group.Events {
     this.verifier = new SuspicionVerifier(channel);
     this.inspector = new HealthInspector(context, local, statuses);
     this.linkChecker = new LinkChecker(context, reporter::forgetMulticastFailures);
+    this.runTracer = new RunTracer(context, local.platform()::nanoTime);
     context.subscribe(Group.SERVICE, this);
+  }
+
+  public RunTracer getRunTracer() {
+    return runTracer;
   }
 
   public HealthInspector getInspector() {

@@ -107,6 +107,11 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
     isStatusDue = true;
   }
 
+  /** Publishes {@code firstRecords} before the other records of this turn. */
+  public void publishFirst(List<StreamRecord> firstRecords) {
+    records.addAll(0, firstRecords);
+  }
+
   /** Also appends the records to the node's log. Called when the stack is idle. */
   public List<StreamRecord> takeRecords() {
     if (isStatusDue || isTickDue) {

@@ -1,5 +1,6 @@
 package org.baton.core.member.diagnostics;
 
+import org.baton.core.latency.LatencyHistogram;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,7 +24,7 @@ class SendLatencyRecorderTest {
     LatencyHistogram histogram = recorder.getHistogram();
     assertThat(histogram.sumSeconds()).isEqualTo((90 * 9 + 8 * 4 + 2 * 400) / 1e3);
     assertThat(histogram.estimateQuantileMillis(0.5).orElseThrow()).isBetween(7.0, 10.0);
-    assertThat(histogram.estimateQuantileMillis(0.99)).hasValue(400);
+    assertThat(histogram.estimateQuantileMillis(0.99)).hasValue(375);
   }
 
   @Test
