@@ -1,6 +1,5 @@
 package org.baton.monitor;
 
-import java.util.stream.LongStream;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -15,7 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
@@ -36,9 +35,34 @@ final class MemberMetrics {
   private static final long[] BUCKET_BOUNDS_NANOS =
       LongStream.concat(
               LongStream.of(
-                      100, 200, 300, 500, 700, 1000, 2000, 3000, 5000, 7000, 10_000, 15_000, 20_000,
-                      30_000, 50_000, 70_000, 100_000, 150_000, 200_000, 300_000, 500_000, 700_000,
-                      1_000_000, 1_500_000, 2_000_000, 3_000_000, 5_000_000, 10_000_000)
+                      100,
+                      200,
+                      300,
+                      500,
+                      700,
+                      1000,
+                      2000,
+                      3000,
+                      5000,
+                      7000,
+                      10_000,
+                      15_000,
+                      20_000,
+                      30_000,
+                      50_000,
+                      70_000,
+                      100_000,
+                      150_000,
+                      200_000,
+                      300_000,
+                      500_000,
+                      700_000,
+                      1_000_000,
+                      1_500_000,
+                      2_000_000,
+                      3_000_000,
+                      5_000_000,
+                      10_000_000)
                   .map(micros -> 1000 * micros),
               LongStream.of(Long.MAX_VALUE))
           .toArray();

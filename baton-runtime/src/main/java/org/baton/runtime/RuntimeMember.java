@@ -1,6 +1,5 @@
 package org.baton.runtime;
 
-import org.baton.core.latency.Stage;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -33,8 +32,9 @@ import org.baton.api.View;
 import org.baton.core.assembly.ManagedMember;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.block.Compressors;
-import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.latency.LatencyHistogram;
+import org.baton.core.latency.Stage;
+import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.send.PipelinedSender;
 import org.baton.core.platform.ModuleLoader;

@@ -1,6 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.latency.Stage;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -8,8 +7,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.baton.api.Member;
 import org.baton.api.Refusal;
-import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.latency.LatencyHistogram;
+import org.baton.core.latency.Stage;
+import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.send.PipelinedSender;
 

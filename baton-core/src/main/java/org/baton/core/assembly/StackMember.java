@@ -1,11 +1,9 @@
 package org.baton.core.assembly;
 
-import org.baton.core.latency.MessageTracer;
-import org.baton.core.latency.Stage;
-import java.util.Map;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,9 +24,11 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.api.View;
+import org.baton.core.latency.LatencyHistogram;
+import org.baton.core.latency.MessageTracer;
+import org.baton.core.latency.Stage;
 import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.diagnostics.Diagnostics;
-import org.baton.core.latency.LatencyHistogram;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.member.lifecycle.Lifecycle;

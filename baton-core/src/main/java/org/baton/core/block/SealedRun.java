@@ -40,7 +40,11 @@ public final class SealedRun {
 
   /** Writes the {@link #getEncodedByteCount} bytes in which a follower passes this run on. */
   public void writeTo(ByteBuffer target) {
-    target.put((byte) (sampled ? 1 : 0)).putLong(firstSequence).putInt(messageCount).put(getMessages());
+    target
+        .put((byte) (sampled ? 1 : 0))
+        .putLong(firstSequence)
+        .putInt(messageCount)
+        .put(getMessages());
   }
 
   public int getEncodedByteCount() {

@@ -1,11 +1,11 @@
 package org.baton.core.service;
 
-import org.baton.core.latency.RunTrace;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.baton.api.ArchiveMember;
 import org.baton.api.Peer;
+import org.baton.core.latency.RunTrace;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.ArchivePosition;

@@ -1,10 +1,10 @@
 package org.baton.core.system;
 
-import org.baton.core.latency.MessageTracer;
 import org.baton.api.Application;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.Snapshot;
+import org.baton.core.latency.MessageTracer;
 import org.baton.core.platform.Platform;
 import org.baton.core.stack.TurnBudget;
 
@@ -27,11 +27,20 @@ public record LocalMember(
     MessageTracer tracer) {
   public LocalMember(
       Peer self, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
-    this(self, self, config, hasState, platform, counters, new TurnBudget(platform::nanoTime), new MessageTracer(self.id(), platform::nanoTime));
+    this(
+        self,
+        self,
+        config,
+        hasState,
+        platform,
+        counters,
+        new TurnBudget(platform::nanoTime),
+        new MessageTracer(self.id(), platform::nanoTime));
   }
 
   public LocalMember withSelf(Peer newSelf) {
-    return new LocalMember(newSelf, member, config, hasState, platform, counters, turnBudget, tracer);
+    return new LocalMember(
+        newSelf, member, config, hasState, platform, counters, turnBudget, tracer);
   }
 
   /** Runs on the delivery thread. */

@@ -1,6 +1,5 @@
 package org.baton.core.member.delivery;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.Peer;

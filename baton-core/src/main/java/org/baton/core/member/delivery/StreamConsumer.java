@@ -1,6 +1,5 @@
 package org.baton.core.member.delivery;
 
-import org.baton.core.latency.MessageTracer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.LongSupplier;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
+import org.baton.core.latency.MessageTracer;
 import org.baton.core.member.service.DurabilityGate;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.service.StreamRecord;

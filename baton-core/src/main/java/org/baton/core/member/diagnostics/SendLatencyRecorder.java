@@ -1,15 +1,9 @@
 package org.baton.core.member.diagnostics;
 
-import org.baton.core.latency.LatencyHistogram;
-import org.baton.core.latency.HistogramRecorder;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
+import org.baton.core.latency.HistogramRecorder;
+import org.baton.core.latency.LatencyHistogram;
 
 /**
  * Measures this member's messages from send to acceptance, without touching single messages. The

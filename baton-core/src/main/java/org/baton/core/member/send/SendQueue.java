@@ -1,6 +1,5 @@
 package org.baton.core.member.send;
 
-import org.baton.core.latency.MessageTracer;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.nio.ByteBuffer;
@@ -20,6 +19,7 @@ import org.baton.api.Refusal;
 import org.baton.api.SendResult;
 import org.baton.core.block.SealedRun;
 import org.baton.core.credit.SendCredit;
+import org.baton.core.latency.MessageTracer;
 import org.baton.core.platform.Platform.ThreadRole;
 import org.baton.core.service.SendPort;
 import org.baton.core.state.Command;

@@ -1,6 +1,5 @@
 package org.baton.core.node.block;
 
-import org.baton.core.platform.Platform;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -21,6 +20,7 @@ import org.baton.core.block.CompressionPolicy;
 import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
 import org.baton.core.node.repair.BlockRepair;
+import org.baton.core.platform.Platform;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.Leaves;
 import org.baton.core.system.BulkChannel;

@@ -1,6 +1,5 @@
 package org.baton.core.node.execution;
 
-import org.baton.core.platform.Platform;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -15,6 +14,7 @@ import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
+import org.baton.core.platform.Platform;
 import org.baton.core.service.Group;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.Leaves;

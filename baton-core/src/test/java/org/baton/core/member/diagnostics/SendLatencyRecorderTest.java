@@ -1,9 +1,9 @@
 package org.baton.core.member.diagnostics;
 
-import org.baton.core.latency.LatencyHistogram;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.baton.core.latency.LatencyHistogram;
 import org.junit.jupiter.api.Test;
 
 class SendLatencyRecorderTest {
