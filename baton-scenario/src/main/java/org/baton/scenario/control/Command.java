@@ -82,6 +82,9 @@ public sealed interface Command {
   /** Answered by {@link Report.Progress}. */
   record GetProgress() implements Command {}
 
+  /** Answered by {@link Report.Stages}. */
+  record GetStages() implements Command {}
+
   /** Answered by {@link Report.Resources}. */
   record SampleResources(int swapCount) implements Command {}
 

@@ -1,5 +1,7 @@
 package org.baton.scenario.control;
 
+import org.baton.core.latency.LatencyHistogram;
+import org.baton.core.latency.Stage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +64,9 @@ public sealed interface Report {
       List<Integer> archiveIndexes,
       boolean isDelegate)
       implements Report {}
+
+  /** The histograms are cumulative. */
+  record Stages(long timeNanos, Map<Stage, LatencyHistogram> histograms) implements Report {}
 
   record Resources(RunRecord.ResourceSample sample) implements Report {}
 

@@ -1,5 +1,6 @@
 package org.baton.scenario.member;
 
+import org.baton.core.assembly.ManagedMember;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -197,6 +198,7 @@ public final class MemberMain {
         recorder.leave();
       }
       case Command.GetProgress() -> reports.accept(measureProgress());
+      case Command.GetStages() -> reports.accept(new Report.Stages(System.nanoTime(), ((ManagedMember) member).getStageLatencies()));
       case Command.SampleResources(int swapCount) ->
           reports.accept(new Report.Resources(ResourceSampler.takeSample(settings, swapCount)));
       case Command.Finish() -> {

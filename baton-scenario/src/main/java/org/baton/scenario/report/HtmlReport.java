@@ -254,6 +254,7 @@ final class HtmlReport {
                         f.endS(),
                         f.sides().isEmpty() ? f.members() : f.sides(),
                         f.swapPhase())));
+    addBudgetTables(report.budget());
     addTable(
         "Steal time",
         "Machine|Mean fraction|Worst second|Members affected",
@@ -269,6 +270,42 @@ final class HtmlReport {
         "Metrics",
         "Name|Value",
         report.metrics().entrySet().stream().map(e -> createRow(e.getKey(), e.getValue())));
+  }
+
+  private void addBudgetTables(TimeBudget budget) {
+    Function<TimeBudget.Spread, String> format =
+        it ->
+            "%s / %s / %s (%s)"
+                .formatted(
+                    formatValue(it.medianHost()),
+                    formatValue(it.p90Host()),
+                    formatValue(it.worstHost()),
+                    it.worstHostName());
+    addTable(
+        "Stages in ms: the median / 90th percentile / worst host",
+        "Stage|Mean of all hosts|p50|p99",
+        budget.stages().entrySet().stream()
+            .map(
+                e ->
+                    createRow(
+                        e.getKey(),
+                        e.getValue().meanMs(),
+                        format.apply(e.getValue().p50Ms()),
+                        format.apply(e.getValue().p99Ms()))));
+    addTable(
+        "Machines",
+        "Machine|Cores (waiting, busiest thread)|Sent bytes/s|Sent packets/s|Disk busy|Idle|Steal",
+        budget.machines().entrySet().stream()
+            .map(
+                e ->
+                    createRow(
+                        e.getKey(),
+                        TimeBudget.describeThreads(e.getValue(), "\n"),
+                        e.getValue().sentBytesPerS(),
+                        e.getValue().sentPacketsPerS(),
+                        e.getValue().diskBusyFraction(),
+                        e.getValue().idleFraction(),
+                        e.getValue().stealFraction())));
   }
 
   private static String formatWindows(Report.SwapEntry swap, ToDoubleFunction<Window> statistic) {

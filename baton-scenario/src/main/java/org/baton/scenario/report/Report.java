@@ -25,7 +25,8 @@ record Report(
     Map<String, @Nullable Number> metrics,
     List<SwapEntry> swaps,
     List<FaultEntry> faults,
-    List<StealTime.MachineEntry> machines) {
+    List<StealTime.MachineEntry> machines,
+    TimeBudget budget) {
 
   record InvariantEntry(
       boolean passed,
@@ -87,7 +88,8 @@ record Report(
             .filter(e -> e.fault().kind() != Fault.Kind.SWAP)
             .map(e -> createEntry(run, e))
             .toList(),
-        run.getStealTime().listEntries());
+        run.getStealTime().listEntries(),
+        TimeBudget.merge(run.getRecords()));
   }
 
   private static Map<String, LimitResult> evaluateLimits(

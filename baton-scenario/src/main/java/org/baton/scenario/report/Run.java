@@ -37,7 +37,7 @@ final class Run {
   /** A fault also delays the messages that were scheduled just before it. */
   static final long IN_FLIGHT_NANOS = 200 * MILLISECOND;
 
-  static final long WARM_UP_NANOS = 10 * SECOND;
+  static final long WARM_UP_NANOS = RunRecord.WARM_UP.toNanos();
   private static final double DEFAULT_RECOVERY_S = 5;
   private static final double DEFAULT_CURRENT_P99_MS = 100;
 

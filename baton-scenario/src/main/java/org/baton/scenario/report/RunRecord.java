@@ -1,5 +1,8 @@
 package org.baton.scenario.report;
 
+import java.time.Duration;
+import org.baton.core.latency.LatencyHistogram;
+import org.baton.core.latency.Stage;
 import java.util.List;
 import java.util.Map;
 import org.baton.checker.FaultLog;
@@ -25,8 +28,25 @@ public record RunRecord(
     @Nullable Window window,
     @Nullable Machine machine) {
 
+  /** The start of a scenario, to which no limit applies. */
+  public static final Duration WARM_UP = Duration.ofSeconds(10);
+
   /** One machine, the members that ran on it, and its steal time in consecutive seconds. */
-  public record Machine(int index, List<Integer> memberIndexes, List<StealSample> stealSamples) {}
+  public record Machine(
+      int index,
+      List<Integer> memberIndexes,
+      List<StealSample> stealSamples,
+      @Nullable Budget budget) {
+    public Machine(int index, List<Integer> memberIndexes, List<StealSample> stealSamples) {
+      this(index, memberIndexes, stealSamples, null);
+    }
+  }
+
+  /** Where the time of one machine went during the measured seconds. */
+  public record Budget(MachineUsage usage, List<HostStage> hostStages) {}
+
+  /** One stage of the messages from the members of {@code host}. It has at least one sample. */
+  public record HostStage(String host, Stage stage, LatencyHistogram latencies) {}
 
   /** {@code fraction} is the share of the machine's CPU time that the hypervisor withheld. */
   public record StealSample(long startNanos, long endNanos, double fraction) {}

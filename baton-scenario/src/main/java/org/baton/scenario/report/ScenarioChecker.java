@@ -37,7 +37,9 @@ public final class ScenarioChecker {
           RunDirectory.JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(report));
       Files.writeString(directory.resolve("report.html"), HtmlReport.render(report, run, control));
       printSummary(report, out);
+      report.budget().describeBusiestMachine().ifPresent(out::println);
       out.println(report.describeVerdict() + " Report: " + directory.resolve("report.html"));
+      report.budget().describeStages().ifPresent(out::println);
       printMetrics(report, out);
       return report.exitCode();
     } catch (IOException | ScenarioFormatException e) {

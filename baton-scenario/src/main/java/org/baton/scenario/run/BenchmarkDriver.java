@@ -1,5 +1,6 @@
 package org.baton.scenario.run;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.baton.scenario.control.Command;
@@ -26,6 +27,7 @@ final class BenchmarkDriver {
   private final double initialRate;
   private final Group group;
   private final ProgressMonitor monitor;
+  private final BudgetMonitor budgetMonitor;
   private final LiveDisplay display;
   private final LongSupplier historyClock;
   private double rateFactor = 1;
@@ -37,23 +39,26 @@ final class BenchmarkDriver {
       double initialRate,
       Group group,
       ProgressMonitor monitor,
+      BudgetMonitor budgetMonitor,
       LiveDisplay display,
       LongSupplier historyClock) {
     this.options = options;
     this.initialRate = initialRate;
     this.group = group;
     this.monitor = monitor;
+    this.budgetMonitor = budgetMonitor;
     this.display = display;
     this.historyClock = historyClock;
   }
 
-  RunRecord.Window runBenchmark() throws InterruptedException {
+  RunRecord.Window runBenchmark() throws IOException, InterruptedException {
     displayProgress(options.warmUp());
     if (options.searchesRate()) {
       setRateFactor(RateSearch.findHighestFactor(this::runTrial));
     }
     while (true) {
       display.printEvent("measuring at %,.0f messages/s", getOfferedRate());
+      budgetMonitor.markStart();
       long startNanos = historyClock.getAsLong();
       long startCpuNanos = group.sumCpuNanos();
       boolean isFinal = true;

@@ -1,5 +1,8 @@
 package org.baton.scenario.run;
 
+import java.util.function.ToLongFunction;
+import java.util.function.Function;
+import java.util.HashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -144,6 +147,28 @@ final class Group implements Closeable {
 
   void broadcastCommand(Command command) {
     listLiveProcesses().forEach(process -> process.sendCommand(command));
+  }
+
+  /** Returns the replies of the running members that answer {@code command} in time. */
+  <R extends Report> Map<MemberProcess, R> pollMembers(
+      Command command, Class<R> type, ToLongFunction<R> getTimeNanos, Duration timeout)
+      throws InterruptedException {
+    long requestNanos = System.nanoTime();
+    List<MemberProcess> processes =
+        listLiveProcesses().stream().filter(process -> !process.isPaused()).toList();
+    processes.forEach(process -> process.sendCommand(command));
+    Function<MemberProcess, Optional<R>> findReply =
+        process ->
+            process
+                .findLastReport(type)
+                .filter(reply -> getTimeNanos.applyAsLong(reply) >= requestNanos);
+    waitUntil(
+        () -> processes.stream().allMatch(p -> !p.isLive() || findReply.apply(p).isPresent()),
+        timeout);
+
+    Map<MemberProcess, R> replies = new HashMap<>();
+    processes.forEach(p -> findReply.apply(p).ifPresent(reply -> replies.put(p, reply)));
+    return replies;
   }
 
   /** Evaluates {@code condition} under the monitor, after each report. False means a timeout. */

@@ -196,6 +196,9 @@ final class GroupRun {
     var tasks = new Tasks();
     var injector = new FaultInjector(scenario, group, testbed.findLinks(), tasks, display);
     long offsetNanos = deployment.getClockOffsetNanos();
+    // This also loads the classes of the later samples before the load starts.
+    var budgetMonitor = new BudgetMonitor(group, scenario.membersPerHost());
+    budgetMonitor.markStart();
     long startNanos = deployment.chooseStartNanos();
     var monitor = new ProgressMonitor(group, display, startNanos);
     var timeline = new Timeline(workload, group, tasks, injector, swaps, startNanos, offsetNanos);
@@ -208,6 +211,7 @@ final class GroupRun {
     var steal = new StealMonitor();
     backgroundTasks.startTask(() -> steal.sampleStealTime(() -> System.nanoTime() + offsetNanos));
     RunRecord.Window window = null;
+    RunRecord.Budget budget;
     boolean drained;
     try {
       try {
@@ -218,11 +222,19 @@ final class GroupRun {
                       scenario.rate().getFirst().messagesPerSecond(),
                       group,
                       monitor,
+                      budgetMonitor,
                       display,
                       () -> System.nanoTime() + offsetNanos)
                   .runBenchmark();
         } else {
           tasks.startTask(() -> monitor.displayProgress(startNanos, Long.MAX_VALUE));
+          if (scenario.duration().compareTo(RunRecord.WARM_UP) > 0) {
+            tasks.startTask(
+                () -> {
+                  Tasks.sleepUntil(startNanos + RunRecord.WARM_UP.toNanos());
+                  budgetMonitor.markStart();
+                });
+          }
           timeline.runEvents(events);
         }
       } finally {
@@ -230,6 +242,7 @@ final class GroupRun {
         tasks.cancelAll();
       }
       group.stopLoad();
+      budget = budgetMonitor.measureSinceStart();
       drained = monitor.awaitDrain();
     } finally {
       backgroundTasks.cancelAll();
@@ -253,7 +266,8 @@ final class GroupRun {
             new RunRecord.Machine(
                 deployment.getMachineIndex(),
                 group.listAllProcesses().stream().map(MemberProcess::getIndex).distinct().toList(),
-                steal.getSamples())));
+                steal.getSamples(),
+                budget)));
     return timeline.getFiredEvents();
   }
 

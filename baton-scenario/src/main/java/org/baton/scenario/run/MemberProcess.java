@@ -161,6 +161,10 @@ final class MemberProcess {
     return cpuNanos.get();
   }
 
+  long getProcessId() {
+    return process.pid();
+  }
+
   int getIndex() {
     return index;
   }

@@ -106,23 +106,9 @@ final class ProgressMonitor {
     return false;
   }
 
-  /** Returns the replies of the members that answer in time. */
   private Map<MemberProcess, Report.Progress> pollMembers() throws InterruptedException {
-    long requestNanos = System.nanoTime();
-    List<MemberProcess> processes =
-        group.listLiveProcesses().stream().filter(process -> !process.isPaused()).toList();
-    processes.forEach(process -> process.sendCommand(new Command.GetProgress()));
-    Function<MemberProcess, Optional<Report.Progress>> findReply =
-        process ->
-            process
-                .findLastReport(Report.Progress.class)
-                .filter(reply -> reply.timeNanos() >= requestNanos);
-    group.waitUntil(
-        () -> processes.stream().allMatch(p -> !p.isLive() || findReply.apply(p).isPresent()),
-        REPLY_TIMEOUT);
-    Map<MemberProcess, Report.Progress> replies = new HashMap<>();
-    processes.forEach(p -> findReply.apply(p).ifPresent(reply -> replies.put(p, reply)));
-    return replies;
+    return group.pollMembers(
+        new Command.GetProgress(), Report.Progress.class, Report.Progress::timeNanos, REPLY_TIMEOUT);
   }
 
   private static double findMedian(List<Double> values) {
