@@ -1,13 +1,13 @@
 package org.baton.scenario.control;
 
-import org.baton.core.latency.LatencyHistogram;
-import org.baton.core.latency.Stage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
+import org.baton.core.latency.LatencyHistogram;
+import org.baton.core.latency.Stage;
 import org.baton.scenario.report.RunRecord;
 
 /**

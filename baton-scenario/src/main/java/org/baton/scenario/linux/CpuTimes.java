@@ -27,7 +27,10 @@ public record CpuTimes(long idleTicks, long stealTicks, long totalTicks) {
   static CpuTimes parseLine(String line) {
     long[] ticks =
         Stream.of(line.split(" +")).skip(1).limit(STEAL_FIELD).mapToLong(Long::parseLong).toArray();
-    return new CpuTimes(ticks[IDLE_FIELD - 1] + ticks[IDLE_FIELD], ticks[STEAL_FIELD - 1], LongStream.of(ticks).sum());
+    return new CpuTimes(
+        ticks[IDLE_FIELD - 1] + ticks[IDLE_FIELD],
+        ticks[STEAL_FIELD - 1],
+        LongStream.of(ticks).sum());
   }
 
   public double getIdleFractionSince(CpuTimes earlier) {

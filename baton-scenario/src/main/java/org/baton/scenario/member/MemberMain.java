@@ -1,6 +1,5 @@
 package org.baton.scenario.member;
 
-import org.baton.core.assembly.ManagedMember;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -31,6 +30,7 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.checker.history.FileHistorySink;
 import org.baton.checker.history.HistoryRecorder;
+import org.baton.core.assembly.ManagedMember;
 import org.baton.monitor.Monitor;
 import org.baton.monitor.MonitorConfig;
 import org.baton.runtime.BatonRuntime;
@@ -198,7 +198,9 @@ public final class MemberMain {
         recorder.leave();
       }
       case Command.GetProgress() -> reports.accept(measureProgress());
-      case Command.GetStages() -> reports.accept(new Report.Stages(System.nanoTime(), ((ManagedMember) member).getStageLatencies()));
+      case Command.GetStages() ->
+          reports.accept(
+              new Report.Stages(System.nanoTime(), ((ManagedMember) member).getStageLatencies()));
       case Command.SampleResources(int swapCount) ->
           reports.accept(new Report.Resources(ResourceSampler.takeSample(settings, swapCount)));
       case Command.Finish() -> {

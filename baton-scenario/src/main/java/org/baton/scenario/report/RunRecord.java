@@ -1,11 +1,11 @@
 package org.baton.scenario.report;
 
 import java.time.Duration;
-import org.baton.core.latency.LatencyHistogram;
-import org.baton.core.latency.Stage;
 import java.util.List;
 import java.util.Map;
 import org.baton.checker.FaultLog;
+import org.baton.core.latency.LatencyHistogram;
+import org.baton.core.latency.Stage;
 import org.jspecify.annotations.Nullable;
 
 /**

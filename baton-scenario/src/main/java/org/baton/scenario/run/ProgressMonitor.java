@@ -6,9 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.baton.scenario.control.Command;
 import org.baton.scenario.control.Report;
@@ -108,7 +106,10 @@ final class ProgressMonitor {
 
   private Map<MemberProcess, Report.Progress> pollMembers() throws InterruptedException {
     return group.pollMembers(
-        new Command.GetProgress(), Report.Progress.class, Report.Progress::timeNanos, REPLY_TIMEOUT);
+        new Command.GetProgress(),
+        Report.Progress.class,
+        Report.Progress::timeNanos,
+        REPLY_TIMEOUT);
   }
 
   private static double findMedian(List<Double> values) {
