@@ -28,6 +28,10 @@ public final class InProcessNode {
 
     default void stop() {}
 
+    default boolean isWaiting() {
+      return false;
+    }
+
     /** Any thread of the member is about to write an entry, or is next to a compare-and-set. */
     default void onStep() {}
 
@@ -264,6 +268,12 @@ public final class InProcessNode {
     public boolean isThreadAlive(int slotIndex) {
       Region region = findRegion(slotIndex);
       return region != null && region.isThreadRunning;
+    }
+
+    @Override
+    public boolean isThreadWaiting(int slotIndex) {
+      Region region = findRegion(slotIndex);
+      return region != null && region.isThreadRunning && region.thread.isWaiting();
     }
 
     @Override

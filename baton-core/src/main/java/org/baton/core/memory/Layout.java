@@ -15,7 +15,6 @@ final class Layout {
   // The words of a slot. The delegate polls only the first cache line.
   static final int MEMBER_ID = 0;
   static final int HEARTBEAT = 1;
-  static final int ACKNOWLEDGED = 2;
   static final int REPORT_VERSION = 3;
   static final int RING_END = 4;
   static final int RESUME_POSITION = 5;

@@ -51,10 +51,14 @@ public final class MemberSlot {
     region.wakeThread(slotIndex);
   }
 
-  /** Returns the last argument of {@link NodeMemory#acknowledge}, or 0 if it is unknown. */
-  public long getAcknowledgedPosition() {
-    long position = get(Layout.ACKNOWLEDGED);
-    return isOwner() ? position : 0;
+  /** See {@link NodeRegion#isThreadWaiting}. */
+  public boolean isWaiting() {
+    return region.isThreadWaiting(slotIndex) && isAlive();
+  }
+
+  /** Tells whether the member has written a heartbeat after {@code hostNanos}. */
+  public boolean hasRunSince(long hostNanos) {
+    return get(Layout.HEARTBEAT) - hostNanos > 0 && isOwner();
   }
 
   /**
@@ -115,7 +119,6 @@ public final class MemberSlot {
   void clear() {
     set(Layout.MEMBER_ID, 0);
     set(Layout.HEARTBEAT, region.getHostNanos());
-    set(Layout.ACKNOWLEDGED, 0);
     set(Layout.RESUME_POSITION, NodeMemory.NO_POSITION);
     set(Layout.BACKLOG_POSITION, NodeMemory.NO_POSITION);
     set(Layout.REPORT_VERSION, 0);

@@ -88,6 +88,11 @@ public final class NodeMemory implements AutoCloseable {
     return region.getWord(Layout.LOG_CHUNK_COUNT) * region.getChunkBytes();
   }
 
+  /** Reads the clock of the heartbeats. */
+  public long getHostNanos() {
+    return region.getHostNanos();
+  }
+
   /** Costs one read while the state is unchanged. */
   public NodeState getState() {
     return readHead().state();
@@ -211,11 +216,6 @@ public final class NodeMemory implements AutoCloseable {
     }
     closePin(pin);
     return null;
-  }
-
-  /** Sets {@link MemberSlot#getAcknowledgedPosition}. */
-  public void acknowledge(long position) {
-    setOwnWord(Layout.ACKNOWLEDGED, position);
   }
 
   /** Asks the delegate to keep the records from {@code position} on, unless it needs the space. */

@@ -76,6 +76,12 @@ public interface NodeRegion {
   /** Returns false once the node thread of a slot was stopped or killed. */
   boolean isThreadAlive(int slotIndex);
 
+  /**
+   * Returns true only if the node thread of a slot is waiting for a wake-up, which the thread of a
+   * paused or dead process is not. Wakes nobody.
+   */
+  boolean isThreadWaiting(int slotIndex);
+
   void wakeThread(int slotIndex);
 
   /** Wakes the node threads of all other slots below {@code slotCount}. */

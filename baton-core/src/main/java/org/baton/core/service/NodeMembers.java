@@ -45,11 +45,11 @@ public interface NodeMembers {
   /** Returns the size of the undurable blocks that the node's log can hold, or Long.MAX_VALUE. */
   long getMaxUndurableBytes();
 
-  /** Tells whether the delegate is known to be this node's only voter in {@code epoch}. */
-  boolean isDelegateSoleVoter(long epoch);
-
-  /** Asks the voters to acknowledge a slot that this node holds, until it is decided. */
-  void requestAcknowledgements(Position slot);
+  /**
+   * Returns how many of this node's voters acknowledge a slot that it holds, by being seen running.
+   * Until the slot is decided, {@link Events#onAcknowledged} reports any higher count.
+   */
+  int countAcknowledgements(Position slot);
 
   /** The notifications. */
   interface Events {

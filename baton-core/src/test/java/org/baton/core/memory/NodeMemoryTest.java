@@ -264,28 +264,25 @@ class NodeMemoryTest {
   @Test
   void nextOwnerOfASlotIsNotMistakenForThePreviousOne() {
     MemberSlot previous = requireNonNull(first.findMember(2));
-    second.acknowledge(8);
     second.publishReport(new byte[] {1});
     offerMessage(new byte[] {2});
-    assertThat(previous.getAcknowledgedPosition()).isEqualTo(8);
+    assertThat(previous.hasRunSince(-1)).isTrue();
     assertThat(previous.readReport()).containsExactly(1);
     second.close();
     reader.close();
     assertThat(first.hasOtherMembers()).isFalse();
 
     NodeMemory third = attach(3);
-    second.acknowledge(16);
+    second.publishReport(new byte[] {4});
 
     MemberSlot next = requireNonNull(first.findMember(3));
     assertThat(first.findMember(2)).isNull();
-    assertThat(next.getAcknowledgedPosition()).isZero();
     assertThat(next.readReport()).isNull();
     assertThat(pollMessage(writer, next)).isNull();
-    third.acknowledge(24);
     third.publishReport(new byte[] {3});
     third.offerMessage(0, _ -> {});
     assertThat(previous.isAlive()).isFalse();
-    assertThat(previous.getAcknowledgedPosition()).isZero();
+    assertThat(previous.hasRunSince(-1)).isFalse();
     assertThat(previous.readReport()).isNull();
     assertThat(pollMessage(writer, previous)).isNull();
   }

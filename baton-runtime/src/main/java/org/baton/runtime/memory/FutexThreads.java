@@ -20,14 +20,13 @@ import org.baton.core.memory.NodeRegion;
 /**
  * This member's node thread, and its access to those of the others.
  *
- * <p>32 slots share a futex, with one bit of its mask each, so one call wakes one thread or many.
- * Each slot also has a robust futex with its thread's id, which the kernel clears when the thread
+ * <p>Each slot has a futex on which its thread waits. Each slot also has a robust futex with its thread's id, which the kernel clears when the thread
  * dies. That takes a millisecond, whereas a file lock is released only after the heap is unmapped.
  */
 final class FutexThreads {
   private static final int CACHE_LINE_BYTES = 64;
   private static final int THREAD_IDS_OFFSET =
-      NodeRegion.MAX_SLOT_COUNT / Integer.SIZE * CACHE_LINE_BYTES;
+      NodeRegion.MAX_SLOT_COUNT * CACHE_LINE_BYTES;
   static final int BYTES = THREAD_IDS_OFFSET + NodeRegion.MAX_SLOT_COUNT * Integer.BYTES;
 
   private static final int FUTEX_TID_MASK = 0x3FFF_FFFF;
@@ -64,20 +63,21 @@ final class FutexThreads {
     return ((int) INTS.getVolatile(memory, getThreadIdOffset(slotIndex)) & FUTEX_TID_MASK) != 0;
   }
 
+  boolean isWaiting(int slotIndex) {
+    return Linux.hasFutexWaiter(address + getFutexOffset(slotIndex));
+  }
+
   void wake(int slotIndex) {
-    wakeGroup(slotIndex, getMask(slotIndex));
+    int _ = (int) INTS.getAndAdd(memory, getFutexOffset(slotIndex), 1);
+    Linux.wakeFutex(address + getFutexOffset(slotIndex), ~0);
   }
 
   void wakeAllExcept(int ownSlotIndex, int slotCount) {
-    for (int first = 0; first < slotCount && slotCount > 1; first += Integer.SIZE) {
-      boolean isOwnGroup = getFutexOffset(first) == getFutexOffset(ownSlotIndex);
-      wakeGroup(first, isOwnGroup ? ~getMask(ownSlotIndex) : ~0);
+    for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
+      if (slotIndex != ownSlotIndex) {
+        wake(slotIndex);
+      }
     }
-  }
-
-  private void wakeGroup(int slotIndex, int mask) {
-    int _ = (int) INTS.getAndAdd(memory, getFutexOffset(slotIndex), 1);
-    Linux.wakeFutex(address + getFutexOffset(slotIndex), mask);
   }
 
   private void runThread(
@@ -115,7 +115,7 @@ final class FutexThreads {
           .putLong(0, deadlineNanos / NANOS_PER_SECOND)
           .putLong(Long.BYTES, deadlineNanos % NANOS_PER_SECOND);
       Linux.waitOnFutex(
-          address + getFutexOffset(slotIndex), wakeCount, getMask(slotIndex), deadline);
+          address + getFutexOffset(slotIndex), wakeCount, ~0, deadline);
     }
   }
 
@@ -131,12 +131,8 @@ final class FutexThreads {
     return list;
   }
 
-  private static int getMask(int slotIndex) {
-    return 1 << (slotIndex % Integer.SIZE);
-  }
-
   private static int getFutexOffset(int slotIndex) {
-    return slotIndex / Integer.SIZE * CACHE_LINE_BYTES;
+    return slotIndex * CACHE_LINE_BYTES;
   }
 
   private static int getThreadIdOffset(int slotIndex) {

@@ -36,6 +36,7 @@ public final class Linux {
   private static final int FADV_DONTNEED = 4;
   private static final int MADV_DONTDUMP = 16;
   private static final int MADV_POPULATE_READ = 22;
+  private static final int FUTEX_REQUEUE = 3;
   private static final int FUTEX_WAIT_BITSET = 9;
   private static final int FUTEX_WAKE_BITSET = 10;
   private static final int SCHED_ATTR_BYTES = 48;
@@ -92,12 +93,12 @@ public final class Linux {
     }
 
     long invoke(long first, long second, long third, long fourth) {
-      return invoke(first, second, third, fourth, 0);
+      return invoke(first, second, third, fourth, 0, 0);
     }
 
-    long invoke(long first, long second, long third, long fourth, long sixth) {
+    long invoke(long first, long second, long third, long fourth, long fifth, long sixth) {
       try {
-        return (long) SYSCALL.invokeExact(number, first, second, third, fourth, 0L, sixth);
+        return (long) SYSCALL.invokeExact(number, first, second, third, fourth, fifth, sixth);
       } catch (Throwable e) {
         throw new LinkageError("the system call " + this + " failed", e);
       }
@@ -215,11 +216,16 @@ public final class Linux {
 
   /** {@code deadline} is a timespec of the monotonic clock, or {@link MemorySegment#NULL}. */
   static void waitOnFutex(long address, int expected, int mask, MemorySegment deadline) {
-    SystemCall.FUTEX.invoke(address, FUTEX_WAIT_BITSET, expected, deadline.address(), mask);
+    SystemCall.FUTEX.invoke(address, FUTEX_WAIT_BITSET, expected, deadline.address(), 0, mask);
   }
 
   static void wakeFutex(long address, int mask) {
-    SystemCall.FUTEX.invoke(address, FUTEX_WAKE_BITSET, Integer.MAX_VALUE, 0, mask);
+    SystemCall.FUTEX.invoke(address, FUTEX_WAKE_BITSET, Integer.MAX_VALUE, 0, 0, mask);
+  }
+
+  /** Moves a waiter to the queue in which it is already, which neither wakes nor delays it. */
+  static boolean hasFutexWaiter(long address) {
+    return SystemCall.FUTEX.invoke(address, FUTEX_REQUEUE, 0, 1, address, 0) > 0;
   }
 
   static int getThreadId() {

@@ -191,6 +191,11 @@ final class MappedRegion implements NodeRegion {
   }
 
   @Override
+  public boolean isThreadWaiting(int slotIndex) {
+    return threads.isWaiting(slotIndex);
+  }
+
+  @Override
   public void wakeThread(int slotIndex) {
     threads.wake(slotIndex);
   }

@@ -64,9 +64,11 @@ class NodeStressTest {
         Child child = children.get(round % PROCESS_COUNT);
         MemberSlot slot = requireNonNull(memory.findMember(child.memberId()));
 
+        waitUntil(slot::isWaiting);
         sendSignal("STOP", child);
         awaitReuseAndTakeovers(memory);
         assertThat(slot.isAlive()).isTrue();
+        waitUntil(() -> !slot.isWaiting());
         sendSignal("CONT", child);
         awaitReuseAndTakeovers(memory);
 

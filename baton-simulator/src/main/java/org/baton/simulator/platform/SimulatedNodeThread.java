@@ -41,6 +41,11 @@ final class SimulatedNodeThread implements InProcessNode.NodeThread {
   }
 
   @Override
+  public boolean isWaiting() {
+    return task != null && !isWoken && !process.isPaused();
+  }
+
+  @Override
   public void onStep() {
     process.countStep();
   }

@@ -70,7 +70,7 @@ enum PlantedBug {
   SENDER_DOES_NOT_REPEAT_RUNS(
       "assembly/Delegation", "port.sendQueue().repeatUnacceptedRuns();", ""),
   VOTE_WITHOUT_ACKNOWLEDGEMENT(
-      "node/stream/AcknowledgementCounter", "position > request.logPosition", "position > 0"),
+      "node/stream/AcknowledgementCounter", "!follower.isWaiting()", "false"),
 
   DELIVERY_BEFORE_DURABILITY(
       "node/durability/DurabilityModule",

@@ -240,14 +240,13 @@ public final class Follower {
     }
     // A successor may have overrun these records already, and they must not be applied again.
     readPosition = Math.max(readPosition, state.end());
-    memory.acknowledge(readPosition);
     if (isInLog) {
       pins.addFloor(state.floor());
     }
   }
 
   /**
-   * Queues the next records of the stream, and acknowledges all that are published. Returns false
+   * Queues the next records of the stream. Returns false
    * if this member has stopped reading.
    */
   public boolean fetchRecords() {
@@ -265,9 +264,7 @@ public final class Follower {
       }
       for (; readPosition < reader.getEnd(); readPosition = reader.getNextPosition(readPosition)) {
         int type = reader.getType(readPosition);
-        if (type == RecordTypes.ACKNOWLEDGEMENT_REQUEST) {
-          needsSignal.set(true);
-        } else if (type == RecordTypes.SKIPPED) {
+        if (type == RecordTypes.SKIPPED) {
           endOverrun();
         }
         if (RecordTypes.isStream(type) && !isOverrun) {
@@ -286,8 +283,7 @@ public final class Follower {
         seenEnd = publishedEnd;
         seenNanos = nowNanos;
       }
-      memory.acknowledge(Math.max(readPosition, publishedEnd));
-      if (hasUnfetchedRecords || isOverrun) {
+      if (isOverrun) {
         needsSignal.set(true);
       }
       return true;

@@ -512,11 +512,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
 
     @Override
     public int onVotable(Position slot) {
-      if (members.isDelegateSoleVoter(slot.round().epoch())) {
-        return 1;
-      }
-      members.requestAcknowledgements(slot);
-      return 0;
+      return members.countAcknowledgements(slot);
     }
 
     @Override

@@ -60,7 +60,6 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
   private final AcknowledgementCounter acknowledgements;
   private final Map<Long, FollowerEntry> followers = new LinkedHashMap<>();
   private List<Long> memberIds = List.of();
-  private long soleVoterEpoch;
 
   public NodeMembersModule(
       ModuleContext context, LocalMember local, DelegatePort delegate, NodeLog nodeLog) {
@@ -80,7 +79,6 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
    * {@code runHandler} takes ownership of each run.
    */
   public void pollFollowers(Consumer<SealedRun> runHandler) {
-    acknowledgements.countAcknowledgements();
     boolean hasMessages;
     do {
       hasMessages = false;
@@ -134,8 +132,7 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
             .map(it -> it.slot)
             .toList();
     acknowledgements.enterEpoch(
-        membership, votingFollowers, node.voterIds().contains(getDelegateId()));
-    soleVoterEpoch = node.voterIds().equals(List.of(getDelegateId())) ? membership.epoch() : 0;
+        membership.epoch(), votingFollowers, node.voterIds().contains(getDelegateId()));
   }
 
   @Override
@@ -196,12 +193,7 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
   }
 
   @Override
-  public boolean isDelegateSoleVoter(long epoch) {
-    return epoch == soleVoterEpoch;
-  }
-
-  @Override
-  public void requestAcknowledgements(Position slot) {
-    acknowledgements.addRequest(slot);
+  public int countAcknowledgements(Position slot) {
+    return acknowledgements.countVoters(slot);
   }
 }

@@ -5,9 +5,6 @@ public final class RecordTypes {
   /** A block, decompressed. */
   public static final int BLOCK = 1;
 
-  /** Has no content. The delegate awaits each voter's acknowledgement. */
-  public static final int ACKNOWLEDGEMENT_REQUEST = 2;
-
   // The stream. See StreamEncoder.
   public static final int EXECUTED = 3;
   public static final int DURABLE = 4;
