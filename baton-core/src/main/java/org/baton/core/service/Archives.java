@@ -8,7 +8,7 @@ import org.baton.core.state.ArchivePosition;
 import org.baton.spi.Service;
 
 /**
- * What the executed log says about the group's archives. A slot is durable once a majority of the
+ * What this node knows about the group's archives. A slot is durable once a majority of the
  * archive members have synced it. In a memory-only group, every executed slot counts as durable.
  */
 public interface Archives {
@@ -23,13 +23,22 @@ public interface Archives {
   /** Takes another member's knowledge. A removed member executes no further report. */
   void learnDurablePoint(DurablePoint point);
 
+  /**
+   * Returns the end of the slots that any node may have found durable without the prepared view's
+   * archives, or this node's durable point if that is later. See model/durable.pml.
+   */
+  ArchivePosition getHandoverPosition();
+
+  /** Submits the reports that no slot has yet. Called on the leader. */
+  void submitReports();
+
   /** Tells whether an archiving member has yet to write its first snapshot. */
   boolean isRebuilding();
 
   /** Returns the ids of the archiving members whose state meets {@code condition}. */
   Set<Long> listMemberIds(Predicate<ArchiveMember.State> condition);
 
-  /** Returns the ids of the archiving members that have synced the last durable slot. */
+  /** Returns the ids of the archiving members that have synced {@link #getHandoverPosition}. */
   Set<Long> listCaughtUpIds();
 
   List<ArchiveMember> describeMembers();

@@ -1,5 +1,6 @@
 package org.baton.core.service;
 
+import org.baton.core.state.SyncReport;
 import org.baton.api.Peer;
 import org.baton.core.state.Command;
 import org.baton.core.state.Joiner;
@@ -8,6 +9,9 @@ import org.baton.core.state.Joiner;
 public sealed interface NodeRequest {
   /** Asks the node to send {@code command} to the proposer. */
   record Submit(Command command) implements NodeRequest {}
+
+  /** The member's archive has changed, or a heartbeat interval has passed. */
+  record ReportSync(SyncReport report) implements NodeRequest {}
 
   /** A joiner has applied to a member of the leading node. */
   record Admit(Joiner joiner) implements NodeRequest {}

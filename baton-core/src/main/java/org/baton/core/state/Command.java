@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.baton.api.ArchiveMember;
 import org.baton.api.ModuleKind;
 
 /**
@@ -191,7 +190,12 @@ public sealed interface Command {
   /** Starts {@link ShutdownPhase#STOPPED}, if {@code epoch} has not ended. */
   record Stop(long epoch) implements Command {}
 
-  /** Enough members have synced {@code revision}, and {@code change} leads to its prepared view. */
+  /**
+   * Enough members have synced {@code revision}, and {@code change} leads to its prepared view.
+   *
+   * @param durableIndex any later message that a node has delivered is on a majority of that view's
+   *     archives
+   */
   record CommitView(long revision, ChangeView change, long durableIndex) implements Command {
     @Override
     public boolean repeats(Command other) {
@@ -203,23 +207,13 @@ public sealed interface Command {
   record Nominate(List<Long> replacedIds, List<Long> nomineeIds) implements Command {}
 
   /**
-   * A member's archive has synced the slots up to {@code position}.
-   *
-   * @param version increases with each report of the member
-   * @param snapshotDue the member waits for the turn to take a snapshot, or is using it
+   * Shows every node the leader's latest reports. The status and the snapshot turn follow from
+   * these. Delivery waits for them only on a node that has missed the unordered messages.
    */
-  record ReportSync(
-      long memberId,
-      long version,
-      ArchivePosition position,
-      ArchiveMember.State state,
-      boolean snapshotDue)
-      implements Command {
+  record RecordArchives(List<SyncReport> reports) implements Command {
     @Override
     public Optional<Command> mergeWith(Command earlier) {
-      return earlier instanceof ReportSync report && report.memberId == memberId
-          ? Optional.of(report.version > version ? report : this)
-          : Optional.empty();
+      return earlier instanceof RecordArchives ? Optional.of(this) : Optional.empty();
     }
   }
 

@@ -97,12 +97,14 @@ final class DurabilityEditor {
     // A majority has synced the prepared record, and a majority of one or two voters is all of
     // them.
     long minRevision = view.voters().size() <= 2 ? command.revision() : 0;
+    // The leader may know an earlier durable point than the leader of the previous view did.
+    long minIndex = Math.max(command.durableIndex(), state.established() ? view.minIndex() : 0);
     DurableView committed =
         new DurableView(
             view.voters(),
             view.archiveMembers(),
             view.generation(),
-            command.durableIndex(),
+            minIndex,
             minRevision,
             view.directoryIds());
     revise(state, true, next, List.of(committed), false);

@@ -29,6 +29,8 @@ public final class ChannelIds {
   public static final int REMOVAL_QUERIES = 34;
   public static final int FLOW_REPORTS = 40;
   public static final int FLOW_GRANTS = 41;
+  public static final int SYNC_REPORTS = 42;
+  public static final int DURABLE_POINTS = 43;
   public static final int RESPONSE_PROBES = 45;
 
   /** Shares its module with an order algorithm, whose own ids start at 1. */

@@ -173,7 +173,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     }
     gate = node.getDurabilityGate();
     if (roster != newRoster) {
-      // A new leader may have lost the last report, and a joiner has not seen it.
+      // A new leader or delegate may lack the last report.
       reporter.invalidate();
     }
     roster = newRoster;
@@ -199,7 +199,6 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   public void onExecuted(LogEntry entry, Map<Long, Long> senderSequences) {
     if (isArchiving) {
       snapshots.recordSlot(entry.slot(), senderSequences);
-      reporter.recordSlot(entry.slot());
       archiver.append(entry);
     }
   }
@@ -211,7 +210,6 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   public void onSkipped() {
     isArchiving = false;
     archiver.closeSession();
-    reporter.invalidate();
   }
 
   @Override

@@ -3,59 +3,54 @@ package org.baton.core.member.archive;
 import org.baton.api.ArchiveMember;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.service.NodeRequest;
-import org.baton.core.service.RepeatedCommand;
-import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.ArchivePosition;
-import org.baton.core.state.Command;
+import org.baton.core.state.SyncReport;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
-import org.jspecify.annotations.Nullable;
 
-/** Submits each change of this member's archive, and repeats it until it is ordered. */
+/** Tells the node of each change of this member's archive, and repeats the last one. */
 final class SyncReporter {
-  private final long memberId;
+  private static final long REPEAT_INTERVAL_NANOS =
+      TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
-  private final RepeatedCommand submission;
-  private Command.@Nullable ReportSync lastReport;
-  private long version;
-  private long orderedVersion;
+  private final OwnNode node;
+  private final Clock clock;
+  private SyncReport lastReport;
+  private long repeatNanos = Long.MIN_VALUE;
 
   SyncReporter(ModuleContext context, long memberId) {
-    this.memberId = memberId;
-    OwnNode node = context.require(OwnNode.SERVICE);
-    this.submission =
-        new RepeatedCommand(
-            context.require(Clock.SERVICE),
-            command -> node.submit(new NodeRequest.Submit(command)));
+    this.node = context.require(OwnNode.SERVICE);
+    this.clock = context.require(Clock.SERVICE);
+    this.lastReport = SyncReport.createInitial(memberId);
   }
 
-  void recordSlot(ExecutedSlot slot) {
-    for (Command command : slot.getCommands()) {
-      if (command instanceof Command.ReportSync report && report.memberId() == memberId) {
-        orderedVersion = Math.max(orderedVersion, report.version());
-      }
+  void report(
+      ArchivePosition position, ArchiveMember.State state, boolean snapshotDue) {
+    if (!position.equals(lastReport.position())
+        || state != lastReport.state()
+        || snapshotDue != lastReport.snapshotDue()) {
+      lastReport =
+          new SyncReport(
+              lastReport.memberId(),
+              lastReport.version() + 1,
+              position,
+              state,
+              snapshotDue);
+    } else if (clock.getNanos() < repeatNanos) {
+      return;
     }
-  }
-
-  void report(ArchivePosition position, ArchiveMember.State state, boolean snapshotDue) {
-    var report = new Command.ReportSync(memberId, version, position, state, snapshotDue);
-    if (!report.equals(lastReport)) {
-      report = new Command.ReportSync(memberId, ++version, position, state, snapshotDue);
-      lastReport = report;
-      submission.reset();
-    }
-    if (orderedVersion < version) {
-      submission.submit(report);
-    }
+    repeatNanos = clock.getNanos() + REPEAT_INTERVAL_NANOS;
+    node.submit(new NodeRequest.ReportSync(lastReport));
   }
 
   /** Returns the position of the last report. */
   ArchivePosition getPosition() {
-    return lastReport == null ? ArchivePosition.ORIGIN : lastReport.position();
+    return lastReport.position();
   }
 
-  /** Makes the next report count as a change. */
+  /** Sends the next report even if it is unchanged. */
   void invalidate() {
-    lastReport = null;
+    repeatNanos = Long.MIN_VALUE;
   }
 }

@@ -381,7 +381,7 @@ public final class Follower {
       case RecordTypes.NOTICE, RecordTypes.SKIPPED ->
           applyRecord(StreamDecoder.decodeNotice(body), publishedNanos);
       default -> {
-        var executed = decoder.decodeSlot(body, consumer.findState(), consumer.isArchiving());
+        var executed = decoder.decodeSlot(body, consumer.findState());
         pinSlot(executed.slot(), body, record.endPosition());
         applyRecord(executed, publishedNanos);
         pins.addFloor(StreamDecoder.peekFloorPosition(body));

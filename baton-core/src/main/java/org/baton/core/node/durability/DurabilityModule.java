@@ -2,6 +2,13 @@ package org.baton.core.node.durability;
 
 import static java.util.Objects.requireNonNull;
 
+import org.baton.core.state.SyncReport;
+import org.baton.core.state.Command;
+import org.baton.core.service.SyncedSlots;
+import org.baton.core.service.RemovalNotice;
+import org.baton.core.service.NodeRequest;
+import org.baton.core.service.NodeMembers;
+import org.baton.core.service.GroupLog;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
@@ -22,11 +29,16 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.jspecify.annotations.Nullable;
 
-/** Derives from the ordered sync reports which slots are durable, and tells the node's members. */
-public final class DurabilityModule implements ProtocolModule, Archives, Group.Events {
-
+/**
+ * Derives from the archives' reports which slots are durable, and tells the node's members. Reports
+ * are not ordered, so nodes know different durable points. See model/durable.pml.
+ */
+public final class DurabilityModule implements ProtocolModule, Archives, SyncedSlots, Group.Events {
   private final NodeStream stream;
+  private final GroupLog log;
   private final Archives.Events events;
+  private final SyncedSlots.Events syncEvents;
+  private final ReportRouter router;
   private final SyncReports reports = new SyncReports();
   private final ArrayDeque<HeldSlot> heldSlots = new ArrayDeque<>();
   private ArchivePosition position = ArchivePosition.ORIGIN;
@@ -34,6 +46,17 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
   /** The position after the last durable slot that the archives store. */
   private ArchivePosition archivedPosition = ArchivePosition.ORIGIN;
 
+  /** The position after the last archived slot up to the last change of the view record. */
+  private ArchivePosition preparedPosition = ArchivePosition.ORIGIN;
+
+  /** The last slot that is known to be durable. It may be ahead of the execution. */
+  private long syncedSlot;
+
+  /** The revision of the view record after the last held slot. */
+  private long revision;
+
+  private boolean isLeader;
+  private boolean isRemoved;
   private long epochBoundarySlot;
   private long durableEpoch;
   private @Nullable GroupState state;
@@ -42,16 +65,20 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
   private @Nullable Durability durability;
 
   public DurabilityModule(ModuleContext context) {
-
     this.stream = context.require(NodeStream.SERVICE);
+    this.log = context.require(GroupLog.SERVICE);
     this.events = context.getNotifier(Archives.SERVICE);
+    this.syncEvents = context.getNotifier(SyncedSlots.SERVICE);
+    this.router = new ReportRouter(context, this::onReport);
     context.provide(Archives.SERVICE, this);
+    context.provide(SyncedSlots.SERVICE, this);
+    context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
     context.subscribe(Group.SERVICE, this);
   }
 
   public SavedDurability save() {
     return new SavedDurability(
-        position, archivedPosition, durableEpoch, List.copyOf(heldSlots), reports.save());
+        position, archivedPosition, preparedPosition, durableEpoch, List.copyOf(heldSlots), reports.save());
   }
 
   /** Called before the {@link Group} notifies of {@code savedState}. */
@@ -59,10 +86,12 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
 
     position = saved.position();
     archivedPosition = saved.archivedPosition();
+    preparedPosition = saved.preparedPosition();
     heldSlots.clear();
     heldSlots.addAll(saved.heldSlots());
     reports.restore(saved.reports());
     applyState(savedState);
+    revision = getRevision();
     durableEpoch = saved.durableEpoch();
     events.onEpochDurable(durableEpoch);
   }
@@ -75,7 +104,32 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
   @Override
   public void learnDurablePoint(DurablePoint point) {
     if (state != null && point.generation() == getDurablePoint().generation()) {
-      releaseSlots(point.position().slotIndex());
+      learnSyncedSlot(point.position().slotIndex());
+    }
+  }
+
+  @Override
+  public void learnSyncedSlot(long slotIndex) {
+    if (state != null && advanceSyncedSlot(slotIndex)) {
+      releaseSlots();
+    }
+  }
+
+  @Override
+  public boolean needsAnnouncements() {
+    return !router.isBroadcast();
+  }
+
+  @Override
+  public ArchivePosition getHandoverPosition() {
+    return preparedPosition.isAfter(archivedPosition) ? preparedPosition : archivedPosition;
+  }
+
+  @Override
+  public void submitReports() {
+    List<SyncReport> unordered = reports.listUnorderedReports();
+    if (!unordered.isEmpty()) {
+      log.submit(new Command.RecordArchives(unordered));
     }
   }
 
@@ -91,7 +145,8 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
 
   @Override
   public Set<Long> listCaughtUpIds() {
-    return reports.listMemberIds(id -> !archivedPosition.isAfter(reports.getPosition(id)));
+    ArchivePosition required = getHandoverPosition();
+    return reports.listMemberIds(id -> !required.isAfter(reports.getPosition(id)));
   }
 
   @Override
@@ -113,6 +168,8 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
   @Override
   public void onState(GroupState newState, Roster roster) {
     applyState(newState);
+    router.updateRoster(roster);
+    isLeader = roster.getLeader().equals(roster.getSelf());
   }
 
   private void applyState(GroupState newState) {
@@ -125,21 +182,59 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
 
   @Override
   public void onExecuted(ExecutedSlot slot) {
-    GroupState current = requireNonNull(state);
-    holdSlot(slot, current);
+    holdSlot(slot, requireNonNull(state));
+    if (revision != getRevision()) {
+      revision = getRevision();
+      preparedPosition = SavedDurability.findArchivedEnd(archivedPosition, heldSlots);
+    }
     reports.recordSlot(slot);
-    long releasedSlot = position.slotIndex();
-    releaseSlots(durability == null ? 0 : reports.getSyncedSlot(durability));
-    if (releasedSlot <= epochBoundarySlot && position.slotIndex() > epochBoundarySlot) {
-      durableEpoch = current.getEpoch();
-      events.onEpochDurable(durableEpoch);
+    advanceSyncedSlot(computeSyncedSlot());
+    releaseSlots();
+  }
+
+  /** Only a {@link RemovalNotice} makes further slots durable. */
+  @Override
+  public void onRemoved(GroupState finalState, ExecutedSlot finalSlot) {
+    isRemoved = true;
+    holdSlot(finalSlot, finalState);
+    releaseSlots();
+  }
+
+  private long getRevision() {
+    return durability == null ? 0 : durability.getRevision();
+  }
+
+  private void onRequest(NodeRequest request) {
+    if (request instanceof NodeRequest.ReportSync(SyncReport report)
+        && reports.isUnordered(report)) {
+      router.sendReport(report);
+      onReport(report);
     }
   }
 
-  @Override
-  public void onRemoved(GroupState finalState, ExecutedSlot finalSlot) {
-    holdSlot(finalSlot, finalState);
-    releaseSlots(0);
+  private void onReport(SyncReport report) {
+    if (!isRemoved && reports.recordReport(report)) {
+      learnSyncedSlot(computeSyncedSlot());
+      if (isLeader && reports.changesState(report)) {
+        submitReports();
+      }
+    }
+  }
+
+  /** A slot that this node has not executed may need further archives. */
+  private long computeSyncedSlot() {
+    return durability == null || heldSlots.isEmpty()
+        ? 0
+        : Math.min(reports.getSyncedSlot(durability), heldSlots.getLast().position().slotIndex());
+  }
+
+  private boolean advanceSyncedSlot(long slotIndex) {
+    if (slotIndex <= syncedSlot) {
+      return false;
+    }
+    syncedSlot = slotIndex;
+    syncEvents.onSynced(slotIndex);
+    return true;
   }
 
   private void holdSlot(ExecutedSlot slot, GroupState after) {
@@ -154,8 +249,9 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
     heldSlots.add(new HeldSlot(end, slot.isArchived(), needsSync));
   }
 
-  /** Releases the slots up to {@code syncedSlot}, and the following ones that need no sync. */
-  private void releaseSlots(long syncedSlot) {
+  /** Releases the slots up to {@link #syncedSlot}, and the following ones that need no sync. */
+  private void releaseSlots() {
+    long releasedSlot = position.slotIndex();
     while (!heldSlots.isEmpty()
         && (!heldSlots.element().needsSync()
             || heldSlots.element().position().slotIndex() <= syncedSlot)) {
@@ -167,5 +263,11 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
       }
     }
     stream.publish(new StreamRecord.Durable(position.slotIndex(), reports.getSnapshotTurnId()));
+    if (!isRemoved
+        && releasedSlot <= epochBoundarySlot
+        && position.slotIndex() > epochBoundarySlot) {
+      durableEpoch = requireNonNull(state).getEpoch();
+      events.onEpochDurable(durableEpoch);
+    }
   }
 }

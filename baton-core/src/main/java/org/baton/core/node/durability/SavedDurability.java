@@ -1,23 +1,30 @@
 package org.baton.core.node.durability;
 
+import java.util.Collection;
 import java.util.List;
 import org.baton.core.state.ArchivePosition;
-import org.baton.core.state.Command;
+import org.baton.core.state.SyncReport;
 
 /** What the {@link DurabilityModule} has derived from the executed slots. */
 public record SavedDurability(
     ArchivePosition position,
     ArchivePosition archivedPosition,
+    ArchivePosition preparedPosition,
     long durableEpoch,
     List<HeldSlot> heldSlots,
     Reports reports) {
 
   /** Returns the last executed slot that the archives store. */
   public long getLastArchivedSlot() {
-    return heldSlots.stream()
+    return findArchivedEnd(archivedPosition, heldSlots).slotIndex();
+  }
+
+  /** Returns the position after the last archived one of {@code slots}, or else {@code start}. */
+  static ArchivePosition findArchivedEnd(ArchivePosition start, Collection<HeldSlot> slots) {
+    return slots.stream()
         .filter(HeldSlot::isArchived)
-        .mapToLong(slot -> slot.position().slotIndex())
-        .reduce(archivedPosition.slotIndex(), Math::max);
+        .map(HeldSlot::position)
+        .reduce(start, (_, later) -> later);
   }
 
   /** An executed slot that is not durable yet. */
@@ -33,5 +40,5 @@ public record SavedDurability(
       long turnSince,
       long turnMemberId) {}
 
-  public record Report(Command.ReportSync report, long waitingSince, long snapshotTicket) {}
+  public record Report(SyncReport report, long waitingSince, long snapshotTicket) {}
 }

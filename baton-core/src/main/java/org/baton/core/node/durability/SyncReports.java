@@ -2,6 +2,8 @@ package org.baton.core.node.durability;
 
 import static java.util.Objects.requireNonNull;
 
+import org.baton.core.state.SyncReport;
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,8 +24,9 @@ import org.baton.core.state.Membership;
 import org.baton.core.state.Quorums;
 
 /**
- * The last ordered report of each archiving member. It counts time in checkpoints, so a stalled
- * log, which orders no report, does not count against an archive.
+ * The reports of each archiving member. Positions follow from the latest one that has arrived.
+ * States and the snapshot turn follow from the last ordered one, so all nodes agree on them. Time
+ * counts in checkpoints, so a stalled log, which orders no report, is not an archive's stall.
  */
 final class SyncReports {
   /** The tolerated pause. */
@@ -33,7 +36,8 @@ final class SyncReports {
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Progress {
-    Command.ReportSync report;
+    SyncReport ordered;
+    SyncReport latest;
 
     /** When a slot started to wait for this archive, or the archive last advanced. */
     long waitingSince;
@@ -43,9 +47,9 @@ final class SyncReports {
 
     boolean removed;
 
-    Progress(long memberId, long checkpointCount) {
-      report =
-          new Command.ReportSync(memberId, 0, ArchivePosition.ORIGIN, State.NO_SNAPSHOT, false);
+    Progress(SyncReport report, long checkpointCount) {
+      ordered = report;
+      latest = report;
       waitingSince = checkpointCount;
     }
   }
@@ -62,7 +66,7 @@ final class SyncReports {
   SavedDurability.Reports save() {
     List<SavedDurability.Report> reports = new ArrayList<>();
     for (Progress it : progressById.values()) {
-      reports.add(new SavedDurability.Report(it.report, it.waitingSince, it.snapshotTicket));
+      reports.add(new SavedDurability.Report(it.ordered, it.waitingSince, it.snapshotTicket));
     }
     return new SavedDurability.Reports(
         reports,
@@ -78,8 +82,7 @@ final class SyncReports {
   void restore(SavedDurability.Reports saved) {
     progressById.clear();
     for (SavedDurability.Report it : saved.reports()) {
-      Progress progress = new Progress(it.report().memberId(), it.waitingSince());
-      progress.report = it.report();
+      Progress progress = new Progress(it.report(), it.waitingSince());
       progress.snapshotTicket = it.snapshotTicket();
       progressById.put(it.report().memberId(), progress);
     }
@@ -93,8 +96,8 @@ final class SyncReports {
 
   void recordSlot(ExecutedSlot slot) {
     for (Command command : slot.getCommands()) {
-      if (command instanceof Command.ReportSync report) {
-        recordReport(report);
+      if (command instanceof Command.RecordArchives(List<SyncReport> reports)) {
+        reports.forEach(this::recordOrderedReport);
       } else if (command instanceof Command.Checkpoint) {
         checkpointCount++;
         updateSnapshotTurn();
@@ -108,20 +111,49 @@ final class SyncReports {
     }
   }
 
-  private void recordReport(Command.ReportSync report) {
+  /** Returns false if {@code report} is outdated, or its member does not archive. */
+  boolean recordReport(SyncReport report) {
     Progress progress = progressById.get(report.memberId());
-    if (progress == null || report.version() < progress.report.version()) {
+    if (progress == null || report.version() <= progress.latest.version()) {
+      return false;
+    }
+    progress.latest = report;
+    return true;
+  }
+
+  /** Tells whether the member of {@code report} archives, and no slot has that report yet. */
+  boolean isUnordered(SyncReport report) {
+    Progress progress = progressById.get(report.memberId());
+    return progress != null && report.version() > progress.ordered.version();
+  }
+
+  /** Tells whether ordering a recorded report would change more than its member's position. */
+  boolean changesState(SyncReport report) {
+    SyncReport ordered = requireNonNull(progressById.get(report.memberId())).ordered;
+    return report.state() != ordered.state()
+        || report.snapshotDue() != ordered.snapshotDue()
+        || getState(report.memberId()) == State.STALLED;
+  }
+
+  List<SyncReport> listUnorderedReports() {
+    return progressById.values().stream().map(it -> it.latest).filter(this::isUnordered).toList();
+  }
+
+  private void recordOrderedReport(SyncReport report) {
+    if (!isUnordered(report)) {
       return;
     }
+    recordReport(report);
+    Progress progress = requireNonNull(progressById.get(report.memberId()));
     if (report.position().slotIndex() >= lastArchivedSlot) {
       progress.waitingSince = NEVER;
     } else if (progress.waitingSince == NEVER
-        || report.position().isAfter(progress.report.position())) {
+        || report.position().isAfter(progress.ordered.position())) {
       progress.waitingSince = checkpointCount;
     }
     progress.snapshotTicket =
         report.snapshotDue() ? Math.min(progress.snapshotTicket, ++lastSnapshotTicket) : NEVER;
-    progress.report = report;
+    progress.ordered = report;
     updateSnapshotTurn();
   }
 
@@ -129,7 +161,7 @@ final class SyncReports {
   void update(Durability durability, Membership membership) {
     Set<Long> archivingIds = durability.collectArchivingIds();
     archivingIds.forEach(
-        id -> progressById.computeIfAbsent(id, _ -> new Progress(id, checkpointCount)));
+        id -> progressById.computeIfAbsent(id, _ -> new Progress(SyncReport.createInitial(id), checkpointCount)));
     progressById.keySet().retainAll(archivingIds);
     progressById.forEach((id, progress) -> progress.removed = membership.findNodeOf(id).isEmpty());
     updateSnapshotTurn();
@@ -139,11 +171,10 @@ final class SyncReports {
   long getSyncedSlot(Durability durability) {
     long slotIndex = durability.established() ? Long.MAX_VALUE : 0;
     for (DurableView view : durability.record().views()) {
-      long[] slots =
-          view.archiveMembers().stream()
-              .mapToLong(member -> getPosition(member.id()).slotIndex())
-              .sorted()
-              .toArray();
+      List<Peer> members = view.archiveMembers();
+      long[] slots = new long[members.size()];
+      Arrays.setAll(slots, index -> getPosition(members.get(index).id()).slotIndex());
+      Arrays.sort(slots);
       slotIndex = Math.min(slotIndex, slots[(slots.length - 1) / 2]);
     }
     return slotIndex;
@@ -151,22 +182,22 @@ final class SyncReports {
 
   ArchivePosition getPosition(long memberId) {
     Progress progress = progressById.get(memberId);
-    return progress == null ? ArchivePosition.ORIGIN : progress.report.position();
+    return progress == null ? ArchivePosition.ORIGIN : progress.latest.position();
   }
 
   State getState(long memberId) {
     Progress progress = requireNonNull(progressById.get(memberId));
-    if (progress.removed || progress.report.state() == State.FAILED) {
+    if (progress.removed || progress.ordered.state() == State.FAILED) {
       return State.FAILED;
     }
     return progress.waitingSince < checkpointCount - STALL_CHECKPOINTS
         ? State.STALLED
-        : progress.report.state();
+        : progress.ordered.state();
   }
 
   boolean isRebuilding() {
     return progressById.values().stream()
-        .anyMatch(it -> !it.removed && it.report.state() == State.NO_SNAPSHOT);
+        .anyMatch(it -> !it.removed && it.ordered.state() == State.NO_SNAPSHOT);
   }
 
   Set<Long> listMemberIds(LongPredicate condition) {
@@ -210,7 +241,7 @@ final class SyncReports {
     if (first == null || first.snapshotTicket != turnTicket) {
       turnTicket = first == null ? NEVER : first.snapshotTicket;
       turnSince = checkpointCount;
-      turnMemberId = first == null ? 0 : first.report.memberId();
+      turnMemberId = first == null ? 0 : first.ordered.memberId();
     } else if (checkpointCount - turnSince > SNAPSHOT_TURN_CHECKPOINTS) {
       first.snapshotTicket = ++lastSnapshotTicket;
       turnMemberId = 0;

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.service.SyncedSlots;
 import java.util.List;
 import java.util.Map;
 import org.baton.api.Peer;
@@ -99,6 +101,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     controller.setCrowding(local.platform().getCrowding());
     context.subscribe(Group.SERVICE, this);
     context.subscribe(SlotExchange.SERVICE, this);
+    context.subscribe(SyncedSlots.SERVICE, _ -> recordDurablePoint());
     context.provide(Flow.SERVICE, this);
   }
 
@@ -129,7 +132,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
 
   @Override
   public boolean isWaitingForArchives() {
-    return getLag(getDurableSlot(), clock.getNanos()).nanos() > credit.targetDelayNanos() / 2;
+    return getLag(archives.getDurablePoint().position().slotIndex(), clock.getNanos()).nanos() > credit.targetDelayNanos() / 2;
   }
 
   @Override
@@ -163,8 +166,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
       controller.recordExecuted(firstIndex, orderedIndex, slot.estimateByteCount(), nowNanos);
       targetDelay.recordExecuted(slot.getSlotIndex(), controller.isUnloaded(), nowNanos);
     }
-    targetDelay.recordDurable(getDurableSlot(), nowNanos);
-    controller.recordDurable(archives.getDurablePoint().position().lastIndex(), nowNanos);
+    recordDurablePoint();
     for (Command command : slot.getCommands()) {
       if (command instanceof Credit newCredit) {
         publishGrant(new StreamRecord.Grant(newCredit, Map.of()));
@@ -270,8 +272,10 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
         : List.of();
   }
 
-  private long getDurableSlot() {
-    return archives.getDurablePoint().position().slotIndex();
+  private void recordDurablePoint() {
+    ArchivePosition position = archives.getDurablePoint().position();
+    targetDelay.recordDurable(position.slotIndex(), clock.getNanos());
+    controller.recordDurable(position.lastIndex(), clock.getNanos());
   }
 
   private boolean isLeader() {

@@ -1,5 +1,6 @@
 package org.baton.core.node.health;
 
+import org.baton.core.service.SyncedSlots;
 import org.baton.api.Peer;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Group;
@@ -54,6 +55,7 @@ public final class UndurableLimit implements Group.Events {
     this.group = context.require(Group.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
+    context.subscribe(SyncedSlots.SERVICE, _ -> limitOrdering());
   }
 
   @Override

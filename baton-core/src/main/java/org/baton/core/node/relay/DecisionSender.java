@@ -1,27 +1,49 @@
 package org.baton.core.node.relay;
 
+import org.baton.spi.service.Channel;
+import org.baton.core.system.ChannelIds;
+import org.baton.core.service.SyncedSlots;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.service.SlotExchange;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Timer;
 
-/** Sends decisions downward until they cover the last slot for which this member is responsible. */
+/**
+ * Sends decisions and durable points downward, until they cover the last slot for which this node is
+ * responsible.
+ */
 final class DecisionSender {
+  record DurableSlot(long index) {}
+
   private final SlotExchange log;
+  private final SyncedSlots syncedSlots;
+  private final Channel<DurableSlot> channel;
   private final Timer timer;
   private List<Peer> destinations = List.of();
   private long coveredIndex;
   private long sentIndex;
 
+  /** The last slot that this node has sent, unless it has announced that as durable. */
+  private long unannouncedIndex;
+
   DecisionSender(ModuleContext context) {
     this.log = context.require(SlotExchange.SERVICE);
     this.timer = new Timer(context, this::sendDecision);
+    this.syncedSlots = context.require(SyncedSlots.SERVICE);
+    this.channel =
+        new Channel<>(
+            context,
+            ChannelIds.DURABLE_POINTS,
+            DurableSlot.class,
+            (_, slot) -> syncedSlots.learnSyncedSlot(slot.index()));
+    context.subscribe(SyncedSlots.SERVICE, this::announceDurableSlot);
   }
 
   /** Sends each decision up to {@code slotIndex} to {@code newDestinations}. */
   void coverSlot(long slotIndex, List<Peer> newDestinations) {
     coveredIndex = Math.max(coveredIndex, slotIndex);
+    unannouncedIndex = coveredIndex;
     destinations = newDestinations;
     onDecided();
   }
@@ -41,6 +63,15 @@ final class DecisionSender {
     }
     coveredIndex = 0;
     sentIndex = 0;
+  }
+
+  private void announceDurableSlot(long slotIndex) {
+    if (unannouncedIndex > 0 && syncedSlots.needsAnnouncements()) {
+      channel.send(destinations, new DurableSlot(slotIndex));
+    }
+    if (slotIndex >= unannouncedIndex) {
+      unannouncedIndex = 0;
+    }
   }
 
   private void sendDecision() {

@@ -10,7 +10,6 @@ import org.baton.api.Peer;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.slot.PackedRuns;
-import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.jspecify.annotations.Nullable;
 
@@ -57,10 +56,9 @@ public final class StreamDecoder {
    *
    * @param state the state before the slot. It is null outside the group, and the result then has
    *     no runs, and no change other than a new epoch
-   * @param includesSyncReports whether the slot's commands should include those
    */
   public StreamRecord.Executed decodeSlot(
-      ByteBuffer body, @Nullable GroupState state, boolean includesSyncReports) {
+      ByteBuffer body, @Nullable GroupState state) {
     long slotIndex = body.position(Long.BYTES).getLong();
     long firstIndex = body.getLong();
     long lastIndex = body.getLong();
@@ -72,11 +70,6 @@ public final class StreamDecoder {
         effectBytes.length == 0
             ? StreamEncoder.Effects.NONE
             : StreamEncoder.EFFECTS_CODEC.decode(effectBytes);
-    List<Command> commands = List.of();
-    int reportByteCount = body.getInt();
-    if (includesSyncReports && reportByteCount > 0) {
-      commands = StreamEncoder.REPORTS_CODEC.decode(readBytes(body, reportByteCount)).commands();
-    }
     Optional<StreamRecord.StateChange> change =
         effects.nextEpoch().map(StreamRecord.NextEpoch::new);
     if (state != null && effects.delta().isPresent()) {
@@ -89,7 +82,7 @@ public final class StreamDecoder {
             lastIndex,
             effects.eventsBefore(),
             List.of(),
-            commands,
+            List.of(),
             effects.eventsAfter(),
             archivesState);
     if (state != null && runTable.hasRemaining()) {

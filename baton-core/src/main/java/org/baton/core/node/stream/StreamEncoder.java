@@ -16,7 +16,6 @@ import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.slot.PackedRuns;
 import org.baton.core.slot.SlotEvent;
-import org.baton.core.state.Command;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
@@ -35,14 +34,12 @@ import org.baton.spi.codec.Codec;
  *    4   block count; then 8 per block: its position
  *    4   run count; then the table of {@link PackedRuns}
  *    4   length of the encoded {@link Effects}, or 0; then their bytes
- *    4   length of the encoded {@link SyncReportList}, or 0; then its bytes
  * </pre>
  */
 final class StreamEncoder {
   static final Codec<StreamRecord.Notice> NOTICE_CODEC = Codec.of(StreamRecord.Notice.class);
   static final Codec<Effects> EFFECTS_CODEC = Codec.of(Effects.class);
-  static final Codec<SyncReportList> REPORTS_CODEC = Codec.of(SyncReportList.class);
-  private static final int FIXED_SLOT_BYTES = 65;
+  private static final int FIXED_SLOT_BYTES = 61;
   private static final byte[] NO_BYTES = {};
 
   /** What every member needs of a slot, besides its messages. */
@@ -73,9 +70,6 @@ final class StreamEncoder {
     }
   }
 
-  /** Only members that archive decode these commands. */
-  record SyncReportList(List<Command> commands) {}
-
   private final NodeLog log;
   private Optional<GroupState> previousState = Optional.empty();
 
@@ -104,11 +98,7 @@ final class StreamEncoder {
 
   private void appendSlot(ExecutedSlot slot, Optional<StreamRecord.StateChange> change) {
     Effects effects = collectEffects(slot, change);
-    List<Command> reports =
-        slot.getCommands().stream().filter(Command.ReportSync.class::isInstance).toList();
     byte[] effectBytes = effects.equals(Effects.NONE) ? NO_BYTES : EFFECTS_CODEC.encode(effects);
-    byte[] reportBytes =
-        reports.isEmpty() ? NO_BYTES : REPORTS_CODEC.encode(new SyncReportList(reports));
     List<ExecutedSlot.DeliveredRun> runs = slot.getRuns();
     Map<Block, Integer> blockIndexes = new LinkedHashMap<>();
     runs.forEach(run -> blockIndexes.putIfAbsent(run.block(), blockIndexes.size()));
@@ -120,8 +110,7 @@ final class StreamEncoder {
         FIXED_SLOT_BYTES
             + Long.BYTES * blockIndexes.size()
             + PackedRuns.BYTES_PER_RUN * runs.size()
-            + effectBytes.length
-            + reportBytes.length;
+            + effectBytes.length;
     ExecutedSlot.Size size = slot.estimateSize();
     Consumer<ByteBuffer> bodyWriter =
         body -> {
@@ -136,7 +125,6 @@ final class StreamEncoder {
           body.putInt(runs.size());
           PackedRuns.writeTable(runs, block -> requireNonNull(blockIndexes.get(block)), body);
           body.putInt(effectBytes.length).put(effectBytes);
-          body.putInt(reportBytes.length).put(reportBytes);
         };
     log.getWriter().append(type, byteCount, bodyWriter);
   }

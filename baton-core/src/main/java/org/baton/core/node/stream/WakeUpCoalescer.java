@@ -10,7 +10,7 @@ import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
 
 /**
- * Wakes the followers for executed slots. In a busy log, the next slot's request for
+ * Wakes the followers for durable slots and new states. In a busy log, the next slot's request for
  * acknowledgements wakes them anyway, so on a crowded machine an execution waits briefly for it.
  * See journal/decisions/dense-machines.md.
  */
@@ -20,6 +20,7 @@ final class WakeUpCoalescer {
   private final Clock clock;
   private final Timer timer;
   private List<MemberSlot> archivers = List.of();
+  private long durableSlot;
   private long executionNanos = Long.MIN_VALUE / 2;
 
   WakeUpCoalescer(ModuleContext context, NodeLog log, Crowding crowding) {
@@ -39,17 +40,21 @@ final class WakeUpCoalescer {
 
   /** Called before each commit, with the records that it publishes. */
   void scheduleWakeUp(List<StreamRecord> records) {
-    boolean hasSlot = false;
+    boolean hasNews = false;
     for (StreamRecord record : records) {
-      hasSlot |= record instanceof StreamRecord.Executed;
-      if (record instanceof StreamRecord.Closed) {
+      if (record instanceof StreamRecord.Executed executed) {
+        hasNews |= executed.change().isPresent();
+        log.wakeMembersAfterCommit(archivers);
+      } else if (record instanceof StreamRecord.Durable durable) {
+        hasNews |= durable.slotIndex() > durableSlot;
+        durableSlot = durable.slotIndex();
+      } else if (record instanceof StreamRecord.Closed) {
         log.wakeFollowersAfterCommit();
       }
     }
-    if (hasSlot) {
+    if (hasNews) {
       if (clock.getNanos() - executionNanos < 2 * delayNanos) {
         timer.scheduleIfIdle(delayNanos);
-        log.wakeMembersAfterCommit(archivers);
       } else {
         log.wakeFollowersAfterCommit();
       }

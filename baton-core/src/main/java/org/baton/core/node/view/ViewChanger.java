@@ -3,6 +3,7 @@ package org.baton.core.node.view;
 import static org.baton.core.state.DurableView.collectIds;
 import static org.baton.core.state.DurableView.listIds;
 
+import org.baton.core.state.ArchivePosition;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -306,8 +307,8 @@ final class ViewChanger {
   }
 
   /**
-   * Since the preparation, slots become durable only through both sets of archive members. A
-   * majority of the new set that has caught up therefore knows where the durable sequence ends.
+   * The slots after the preparation become durable only through both sets of archive members. Any
+   * earlier one may be durable on another node, so the new set must have them all.
    */
   private Optional<Command> planCommit(
       Command.ChangeView change,
@@ -315,18 +316,20 @@ final class ViewChanger {
       Durability durability,
       Membership membership) {
     long revision = durability.getRevision();
+    boolean keepsArchives = prepared.archiveMembers().equals(durability.getArchiveMembers());
     boolean areArchivesReady =
-        prepared.archiveMembers().equals(durability.getArchiveMembers())
+        keepsArchives
             || (DurableView.hasMajority(prepared.archiveMembers(), archives.listCaughtUpIds())
                 && !disks.awaitsEndMark(prepared, revision));
-    long durableIndex = archives.getDurablePoint().position().lastIndex();
+    ArchivePosition minPosition =
+        keepsArchives ? archives.getDurablePoint().position() : archives.getHandoverPosition();
     if (!disks.isRecorded(durability, membership)) {
       return disks.needsMarkers(durability, membership)
           ? Optional.of(new Command.MarkRecord(revision))
           : Optional.empty();
     }
     return areArchivesReady && !policy.awaitsLastSends(prepared, durability, membership)
-        ? Optional.of(new Command.CommitView(revision, change, durableIndex))
+        ? Optional.of(new Command.CommitView(revision, change, minPosition.lastIndex()))
         : Optional.empty();
   }
 

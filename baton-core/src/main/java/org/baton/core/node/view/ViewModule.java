@@ -1,5 +1,6 @@
 package org.baton.core.node.view;
 
+import org.baton.core.service.Archives;
 import java.util.Optional;
 import org.baton.core.node.failover.LeaderTask;
 import org.baton.core.service.Group;
@@ -24,6 +25,7 @@ import org.baton.spi.service.Clock;
 public final class ViewModule implements ProtocolModule, Group.Events {
   private final Clock clock;
   private final GroupLog log;
+  private final Archives archives;
   private final PeerLiveness liveness;
   private final NodeMembers ownMembers;
 
@@ -40,6 +42,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   public ViewModule(ModuleContext context, LocalMember local) {
     this.clock = context.require(Clock.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
+    this.archives = context.require(Archives.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.ownMembers = context.require(NodeMembers.SERVICE);
 
@@ -100,6 +103,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
     long periodIndex = clock.getNanos() / liveness.getTiming().getHeartbeatIntervalNanos();
     if (periodIndex > checkpointPeriodIndex) {
       checkpointPeriodIndex = periodIndex;
+      archives.submitReports();
       log.submit(
           new Command.Checkpoint(
               stableSlots.computeStableSlot(state.membership()),
