@@ -82,6 +82,8 @@ enum PlantedBug {
       "node/durability/SyncReports",
       "view : durability.record().views()",
       "view : durability.getPreparedView().map(List::of).orElse(durability.getBaseViews())"),
+  VIEW_KEEPS_ONLY_LEADERS_POINT(
+      "node/durability/DurabilityModule", "preparedPosition.isAfter(archivedPosition)", "false"),
   RESTART_MARGIN_WITHOUT_STALE_DIRECTORY(
       "member/restart/Tally", "Math.max(faulty.size(), 1)", "faulty.size()"),
   DIRECTORY_ANSWERS_FOR_TWO_MEMBERS(
@@ -133,6 +135,7 @@ enum PlantedBug {
       case SUCCESSOR_TAKES_SLOTS_AS_DURABLE -> Search.POWER_LOSS_AFTER_TAKEOVER;
       case SUCCESSOR_RESUMES_INSTANCES -> Search.TAKEOVER_IN_TRIAL;
       case NEW_ARCHIVES_COUNT_BEFORE_RECORD -> Search.POWER_LOSS_IN_ARCHIVE_CHANGE;
+      case VIEW_KEEPS_ONLY_LEADERS_POINT -> Search.POWER_LOSS_AFTER_UNREPORTED_SYNC;
       case RESTART_MARGIN_WITHOUT_STALE_DIRECTORY -> Search.RESTORED_DIRECTORY;
       case TRUNCATED_FILE_COUNTS_AS_SYNCED -> Search.POWER_LOSS_AFTER_TRUNCATION;
       case REPLAY_BEFORE_COPY -> Search.POWER_LOSS_IN_REPLAY;

@@ -89,6 +89,25 @@ final class PowerLossScripts {
     startNodes(List.of());
   }
 
+  /**
+   * The archives follow the log and deliver a large message, but no other node hears from them. Their
+   * successors have room for a snapshot and the view record, and not for that message.
+   */
+  void losePowerAfterUnreportedSync() {
+    cluster.getWorkload().stop();
+    List<SimulatedMember> others =
+        cluster.listActive().stream().filter(member -> !archives.contains(member)).toList();
+    Duration duration = Duration.ofSeconds(4);
+    others.forEach(member -> cluster.getFaults().fillDisk(member, 64 << 10, duration));
+    cluster.getFaults().partition(others, true, duration);
+    cluster.getWorkload().start(new Workload.Settings(50, 1, 1, 500, 0, 1));
+    cluster.runFor(duration.minusMillis(100));
+    losePower();
+    startNodes(archives);
+    cluster.runFor(TIMEOUT);
+    startNodes(List.of());
+  }
+
   /** A delegate is deposed while the last messages wait for the disks, which then lose them. */
   void losePowerAfterTakeover() {
     cluster.getMembers().forEach(member -> getDisk(member).setHung(true));

@@ -32,6 +32,7 @@ enum Search {
   TAKEOVER_AFTER_PROMISE,
   RESTORED_DIRECTORY,
   POWER_LOSS_AFTER_TRUNCATION,
+  POWER_LOSS_AFTER_UNREPORTED_SYNC,
   POWER_LOSS_IN_REPLAY,
   POWER_LOSS_IN_ARCHIVE_CHANGE;
 
@@ -53,6 +54,7 @@ enum Search {
           runScript(
               seed,
               ClusterSettings.of(6).withHostCount(3),
+              3,
               PowerLossScripts::losePowerAfterTakeover);
       case TAKEOVER_IN_TRIAL -> runOnThreeNodes(seed, TakeoverScripts::countInstanceStarts);
       case TAKEOVER_AFTER_PROMISE -> runOnThreeNodes(seed, TakeoverScripts::deposeAfterPromise);
@@ -61,6 +63,9 @@ enum Search {
       case RESTORED_DIRECTORY -> runScript(seed, PowerLossScripts::restartWithRestoredDirectory);
       case POWER_LOSS_AFTER_TRUNCATION ->
           runScript(seed, PowerLossScripts::losePowerAfterTruncation);
+      case POWER_LOSS_AFTER_UNREPORTED_SYNC ->
+          runScript(
+              seed, ClusterSettings.of(5), 2, PowerLossScripts::losePowerAfterUnreportedSync);
       case POWER_LOSS_IN_REPLAY -> runScript(seed, PowerLossScripts::losePowerInReplay);
       case POWER_LOSS_IN_ARCHIVE_CHANGE ->
           runScript(seed, PowerLossScripts::losePowerInArchiveChange);
@@ -114,12 +119,12 @@ enum Search {
   }
 
   private static List<Violation> runScript(long seed, Consumer<PowerLossScripts> script) {
-    return runScript(seed, ClusterSettings.of(9), script);
+    return runScript(seed, ClusterSettings.of(9), 3, script);
   }
 
   private static List<Violation> runScript(
-      long seed, ClusterSettings group, Consumer<PowerLossScripts> script) {
-    ClusterSettings settings = group.withArchive(new ClusterSettings.Archive(3, 1 << 20));
+      long seed, ClusterSettings group, int archiveCount, Consumer<PowerLossScripts> script) {
+    ClusterSettings settings = group.withArchive(new ClusterSettings.Archive(archiveCount, 1 << 20));
     return new Simulation(seed, settings, null)
         .run(Scripts.addLoad(cluster -> script.accept(new PowerLossScripts(cluster))))
         .violations();
@@ -141,6 +146,7 @@ enum Search {
           TAKEOVER_AFTER_PROMISE,
           RESTORED_DIRECTORY,
           POWER_LOSS_AFTER_TRUNCATION,
+          POWER_LOSS_AFTER_UNREPORTED_SYNC,
           POWER_LOSS_IN_REPLAY,
           POWER_LOSS_IN_ARCHIVE_CHANGE ->
           20;
