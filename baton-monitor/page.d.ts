@@ -28,6 +28,10 @@ interface Diagnostics {
   swap: { modules: ModuleSpec[]; phase: string } | null;
   modules: ModuleBindings[];
   events: GroupEvent[];
+  latency: {
+    stages: { stage: string; median_millis: number; worst_millis: number; worst_host: string }[];
+    causes: { description: string }[];
+  };
 }
 
 interface Peer {

@@ -63,6 +63,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Senders wait for {{ $labels.instance }}. 'baton status' has the cause."
+      - alert: BatonHostDelaysMessages
+        expr: baton_delays_messages == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} delays messages ({{ $labels.cause }}). 'baton latency' has the figures."
       - alert: BatonMemberEvicted
         expr: max by (group) (increase(baton_evictions_total[15m])) > 0
         labels: { severity: warning }

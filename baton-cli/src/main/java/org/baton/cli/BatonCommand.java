@@ -1,5 +1,6 @@
 package org.baton.cli;
 
+import org.baton.cli.operator.LatencyCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -60,6 +61,7 @@ public final class BatonCommand {
           SignJarsCommand.class,
           HistoryCommand.class,
           StatusCommand.class,
+          LatencyCommand.class,
           StackCommand.class,
           SendCommand.class,
           TailCommand.class,

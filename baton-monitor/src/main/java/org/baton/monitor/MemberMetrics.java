@@ -1,5 +1,6 @@
 package org.baton.monitor;
 
+import org.baton.core.node.health.GroupLatency;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -101,6 +102,7 @@ final class MemberMetrics {
     metrics.addHealth(report);
     metrics.addGroupState(report);
     metrics.addSends(member);
+    metrics.addLatency(report.member(), report.diagnostics().latency());
     report.status().counters().forEach(metrics::addStatusCounter);
     return metrics.snapshots;
   }
@@ -191,6 +193,23 @@ final class MemberMetrics {
         "stage_latency_seconds",
         "The parts of the time from a send on this member to its callback, from a sample.",
         stages);
+  }
+
+  private void addLatency(Peer self, GroupLatency latency) {
+    addInfo(
+        "delays_messages",
+        "1 for each cause of a delay in which 'baton latency' names this member's host.",
+        latency.causes().stream()
+            .filter(it -> it.hosts().contains(self.host()))
+            .map(it -> Labels.of("cause", formatLabel(it.kind()), "stage", it.stage().getLabel())));
+    latency.hosts().stream()
+        .findFirst()
+        .ifPresent(
+            own ->
+                addGauge(
+                    "round_trip_seconds",
+                    "The last round trip from the leader to this member's node.",
+                    own.roundTripMillis() / 1e3));
   }
 
   private void addHistograms(String name, String help, Map<Labels, LatencyHistogram> values) {

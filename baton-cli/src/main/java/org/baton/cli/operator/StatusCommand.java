@@ -34,12 +34,11 @@ import picocli.CommandLine.Option;
       AdminCommand.EXIT_UNREACHABLE_HELP
     })
 public final class StatusCommand extends AdminCommand {
-  private static final int MAX_ROW_COUNT = 12;
 
   @Option(
       names = "--all",
       description =
-          "List every row, not only the " + MAX_ROW_COUNT + " most important of each table.")
+          "List every row, not only the " + StatusTables.MAX_ROW_COUNT + " most important of each table.")
   private boolean showsAllRows;
 
   @Override
@@ -47,7 +46,7 @@ public final class StatusCommand extends AdminCommand {
     List<String> lines = new ArrayList<>(formatSummary(report));
     lines.addAll(ArchiveTable.formatTable(report.status().archive()));
     lines.addAll(
-        new StatusTables(showsAllRows ? Integer.MAX_VALUE : MAX_ROW_COUNT).formatTables(report));
+        StatusTables.create(showsAllRows).formatTables(report));
     console.printReport(report, lines);
     Optional.ofNullable(report.status().counters().get(TcpNetwork.CERTIFICATE_EXPIRY_GAUGE))
         .ifPresent(seconds -> CertificateExpiry.warnIfDue(console, Instant.ofEpochSecond(seconds)));
@@ -74,6 +73,10 @@ public final class StatusCommand extends AdminCommand {
     rows.add(List.of("members", status.view().members().size()));
     rows.add(List.of("majority", status.hasMajority() ? "yes" : "no"));
     rows.addAll(describeHealth(diagnostics));
+    if (diagnostics.observer().isPresent()) {
+      LatencyCommand.summarizeLatency(diagnostics.latency())
+          .forEach(line -> rows.add(List.of("latency", line)));
+    }
     rows.add(List.of("ordered index", status.orderedIndex()));
     rows.addAll(describeArchive(status));
     for (ModuleSpec module : status.modules()) {
@@ -129,7 +132,7 @@ public final class StatusCommand extends AdminCommand {
     return List.of(
         List.of(
             "health",
-            Console.formatList(counts) + " (observed by " + diagnostics.observer().get() + ")"),
+            Console.formatList(counts) + (diagnostics.latency().causes().isEmpty() ? "" : ", but messages are delayed") + " (observed by " + diagnostics.observer().get() + ")"),
         List.of(
             "throttled",
             throttlingMembers.isEmpty()

@@ -16,6 +16,8 @@ import org.baton.runtime.admin.MemberReport;
 
 /** The tables of {@code baton status}. Each has the most important rows first, up to a limit. */
 record StatusTables(int maxRowCount) {
+  static final int MAX_ROW_COUNT = 12;
+
   private static final Comparator<MemberSummary> MOST_IMPORTANT_FIRST =
       Comparator.comparing((MemberSummary it) -> it.role() == Diagnostics.Role.LEADER)
           .thenComparing(it -> it.role() == Diagnostics.Role.STANDBY)
@@ -26,6 +28,10 @@ record StatusTables(int maxRowCount) {
           .thenComparing(it -> it.health().map(MemberHealth::lagMillis).orElse(0L))
           .reversed()
           .thenComparing(it -> it.member().name());
+
+  static StatusTables create(boolean showsAllRows) {
+    return new StatusTables(showsAllRows ? Integer.MAX_VALUE : MAX_ROW_COUNT);
+  }
 
   List<String> formatTables(MemberReport report) {
     Diagnostics diagnostics = report.diagnostics();
@@ -50,7 +56,7 @@ record StatusTables(int maxRowCount) {
         StatusTables::describeMember);
   }
 
-  private <T> List<String> formatTable(
+  <T> List<String> formatTable(
       List<String> header, List<T> items, Function<T, List<?>> describeItem) {
     if (items.isEmpty()) {
       return List.of();

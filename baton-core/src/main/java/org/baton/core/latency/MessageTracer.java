@@ -154,7 +154,11 @@ public final class MessageTracer {
     getRecorder(Stage.ARCHIVE_WRITE).recordLatency(durationNanos, 1);
   }
 
-  /** Returns a cumulative histogram for every stage. All have the same samples. */
+  public void recordOrderModule(long durationNanos) {
+    getRecorder(Stage.ORDER_MODULE).recordLatency(durationNanos, 1);
+  }
+
+  /** Returns a cumulative histogram for every stage. Those of the path have the same samples. */
   public synchronized Map<Stage, LatencyHistogram> getHistograms() {
     Map<Stage, LatencyHistogram> histograms = new EnumMap<>(Stage.class);
     recorders.forEach((stage, recorder) -> histograms.put(stage, recorder.getHistogram()));

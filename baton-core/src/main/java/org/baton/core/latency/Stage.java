@@ -27,7 +27,10 @@ public enum Stage {
   TOTAL,
 
   /** One write and sync of this member's archive. It is not measured by message. */
-  ARCHIVE_WRITE;
+  ARCHIVE_WRITE,
+
+  /** On the leader, from the offer of a block to the order module until the module orders it. */
+  ORDER_MODULE;
 
   /** The stages that add up to {@link #TOTAL}, in order. */
   public static final List<Stage> PATH =

@@ -1,5 +1,8 @@
 package org.baton.core.service;
 
+import org.baton.core.latency.RecentLatency;
+import org.baton.core.latency.Stage;
+import java.util.Map;
 import org.baton.api.Peer;
 import org.baton.core.state.Command;
 import org.baton.core.state.Joiner;
@@ -8,6 +11,9 @@ import org.baton.core.state.Joiner;
 public sealed interface NodeRequest {
   /** Asks the node to send {@code command} to the proposer. */
   record Submit(Command command) implements NodeRequest {}
+
+  /** The member's latencies in the last few seconds. */
+  record ReportLatencies(Map<Stage, RecentLatency> latencies) implements NodeRequest {}
 
   /** A joiner has applied to a member of the leading node. */
   record Admit(Joiner joiner) implements NodeRequest {}

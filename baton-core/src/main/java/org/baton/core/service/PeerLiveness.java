@@ -29,6 +29,9 @@ public interface PeerLiveness {
   /** Returns the shortest recent round trip with a majority, which excludes queues. */
   long getMinRoundTripNanos();
 
+  /** Returns the last round trip with {@code node}, or 0. */
+  long getRoundTripNanos(Peer node);
+
   /** Tells whether a round trip with {@code node} has ended within the stall timeout. */
   boolean isResponsive(Peer node);
 

@@ -17,6 +17,9 @@ public interface ResponseTimes {
   /** Returns the median node's response time, or 0. Other nodes have it from the leader. */
   long getMedianNanos();
 
+  /** Returns the response time of {@code node}, or 0 if this node does not measure it. */
+  long getResponseNanos(Peer node);
+
   /** Returns the nodes that have lately been much slower than the median, slowest first. */
   List<Peer> listSlowNodes();
 

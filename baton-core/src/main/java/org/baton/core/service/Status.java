@@ -1,5 +1,7 @@
 package org.baton.core.service;
 
+import org.baton.core.latency.RecentLatency;
+import org.baton.core.latency.Stage;
 import java.util.List;
 import java.util.Map;
 import org.baton.core.state.Removal;
@@ -21,6 +23,7 @@ import org.baton.spi.service.Round;
  * @param reachedIds the demoted and joining nodes that it finds responsive
  * @param members the last reports of its running members
  * @param failedMembers its members that must be evicted
+ * @param latencies those of its slowest member
  */
 public record Status(
     long stableSlot,
@@ -41,4 +44,5 @@ public record Status(
     Map<Long, Long> silenceNanos,
     List<Long> reachedIds,
     List<MemberReport> members,
-    List<Removal> failedMembers) {}
+    List<Removal> failedMembers,
+    Map<Stage, RecentLatency> latencies) {}

@@ -3,7 +3,7 @@ import { getElement } from "./dom.js";
 import { formatTime } from "./format.js";
 import { renderGraph } from "./graph.js";
 import { renderMembers, toggleSelection } from "./members.js";
-import { renderEvents, renderSummary, renderSwap } from "./summary.js";
+import { renderEvents, renderStages, renderSummary, renderSwap } from "./summary.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
 const SWAP_POLL_INTERVAL_MILLIS = 250;
@@ -33,9 +33,15 @@ async function refreshPage() {
   let failure = "";
   try {
     lastState = await fetchState();
-    [renderSummary, renderSwap, renderMembers, renderCharts, renderGraph, renderEvents].forEach(
-      renderLastState,
-    );
+    [
+      renderSummary,
+      renderSwap,
+      renderMembers,
+      renderCharts,
+      renderStages,
+      renderGraph,
+      renderEvents,
+    ].forEach(renderLastState);
   } catch (error) {
     const since = lastState ? ` since ${formatTime(lastState.time_millis)}` : "";
     failure = `No data from this member${since}: ${error instanceof Error ? error.message : error}`;

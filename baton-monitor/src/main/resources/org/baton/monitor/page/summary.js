@@ -69,6 +69,24 @@ export function renderSwap({ report: { status, diagnostics } }) {
 }
 
 /** @param {PageState} state */
+export function renderStages(state) {
+  const { stages, causes } = state.report.diagnostics.latency;
+  getElement("latency-causes").replaceChildren(
+    ...causes.map(({ description }) => createHtml("p", { class: "critical" }, description)),
+  );
+  const rows = stages.map(({ stage, median_millis, worst_millis, worst_host }) =>
+    createHtml(
+      "tr",
+      {},
+      createHtml("td", {}, formatEnum(stage)),
+      createHtml("td", {}, formatMillis(median_millis)),
+      createHtml("td", {}, `${formatMillis(worst_millis)} on ${worst_host}`),
+    ),
+  );
+  replaceRows(getElement("stage-rows"), rows);
+}
+
+/** @param {PageState} state */
 export function renderEvents(state) {
   const { events, suspicions } = state.report.diagnostics;
   const suspicionEvents = suspicions.map(
@@ -103,7 +121,7 @@ function assessGroup(state) {
   if (state.unready_cause) {
     return ["critical", state.unready_cause];
   }
-  const { members } = state.report.diagnostics;
+  const { members, latency } = state.report.diagnostics;
   if (members.some(({ health }) => health?.throttle_cause)) {
     return ["warning", "senders are throttled"];
   }
@@ -113,7 +131,7 @@ function assessGroup(state) {
       return ["warning", `${count} ${formatEnum(memberState)}`];
     }
   }
-  return ["healthy", "healthy"];
+  return latency.causes.length > 0 ? ["warning", "messages are delayed"] : ["healthy", "healthy"];
 }
 
 /** @param {ModuleSpec} module */

@@ -1,5 +1,6 @@
 package org.baton.runtime.admin;
 
+import org.baton.core.node.health.GroupLatency;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -51,7 +52,8 @@ class AdminProtocolTest {
           List.of(),
           List.of(),
           Optional.empty(),
-          List.of());
+          List.of(),
+ GroupLatency.UNKNOWN);
   private static final SwapRequest REQUEST = SwapRequest.rollback();
 
   private final List<Thread> pollers = new ArrayList<>();

@@ -1,5 +1,6 @@
 package org.baton.core.member.diagnostics;
 
+import org.baton.core.node.health.GroupLatency;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.ModuleSpec;
@@ -25,7 +26,8 @@ public record Diagnostics(
     List<ModuleBindings> modules,
     List<GroupEvent> events,
     Optional<Stall> stall,
-    List<ModuleSpec> jarModules) {
+    List<ModuleSpec> jarModules,
+    GroupLatency latency) {
   /** Whose health is fetched from a coordinator. Only {@code GROUP} lists the other members. */
   public enum Coverage {
     NONE,

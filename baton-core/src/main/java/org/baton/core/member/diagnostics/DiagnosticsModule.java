@@ -1,5 +1,6 @@
 package org.baton.core.member.diagnostics;
 
+import org.baton.core.node.health.GroupLatency;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -213,7 +214,8 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
         findStall(health.map(GroupHealth::maxSendWaitNanos).orElse(0L)),
         deployment == null
             ? List.of()
-            : deployment.getAcceptedModules().stream().filter(ModuleSpec::hasArtifact).toList());
+            : deployment.getAcceptedModules().stream().filter(ModuleSpec::hasArtifact).toList(),
+ health.map(GroupHealth::latency).orElse(GroupLatency.UNKNOWN));
   }
 
   private Optional<Stall> findStall(long maxSendWaitNanos) {

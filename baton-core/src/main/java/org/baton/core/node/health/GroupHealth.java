@@ -15,4 +15,5 @@ public record GroupHealth(
     Peer observer,
     Map<Long, MemberHealth> members,
     List<Suspicion> suspicions,
-    long maxSendWaitNanos) {}
+    long maxSendWaitNanos,
+    GroupLatency latency) {}

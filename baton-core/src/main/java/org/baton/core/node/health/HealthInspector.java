@@ -1,5 +1,10 @@
 package org.baton.core.node.health;
 
+import org.baton.spi.Roster;
+import org.baton.core.service.ResponseTimes;
+import org.baton.core.state.GroupState;
+import org.baton.api.ModuleKind;
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.HashMap;
@@ -34,10 +39,13 @@ public final class HealthInspector {
   private final Archives archives;
   private final Flow flow;
   private final PeerLiveness liveness;
+  private final ResponseTimes responseTimes;
   private final Statuses statuses;
   private final SuspicionLog suspicions = new SuspicionLog();
   private final Map<Long, MemberHealth.ThrottleCause> throttleCauses = new HashMap<>();
   private List<Node> nodes = List.of();
+  private long leaderId;
+  private String orderModule = "";
   private long throttledNanos;
 
   HealthInspector(ModuleContext context, LocalMember local, Statuses statuses) {
@@ -47,6 +55,7 @@ public final class HealthInspector {
     this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
+    this.responseTimes = context.require(ResponseTimes.SERVICE);
     this.statuses = statuses;
   }
 
@@ -58,8 +67,10 @@ public final class HealthInspector {
     return describeMembers(id -> id == memberId, List.of());
   }
 
-  void updateMembership(Membership membership) {
-    nodes = membership.nodes();
+  void updateState(GroupState state, Roster roster) {
+    nodes = state.membership().nodes();
+    leaderId = roster.getLeader().id();
+    orderModule = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER).spec().name();
   }
 
   void recordSuspicions(Peer accuser, Status status) {
@@ -119,7 +130,31 @@ public final class HealthInspector {
         }
       }
     }
-    return new GroupHealth(getDelegate(self), members, listedSuspicions, maxSendWaitNanos);
+    return new GroupHealth(getDelegate(self), members, listedSuspicions, maxSendWaitNanos, describeLatency(isSelected));
+  }
+
+  private GroupLatency describeLatency(LongPredicate isSelected) {
+    Map<Peer, Status> freshStatuses = statuses.getFreshStatuses();
+    Set<Peer> slowNodes = new HashSet<>(responseTimes.listSlowNodes());
+    List<LatencyAnalysis.NodeSample> samples = new ArrayList<>();
+    Set<Long> listedIds = new HashSet<>();
+    for (Node node : nodes) {
+      Peer peer = node.toPeer();
+      Status status = freshStatuses.get(peer);
+      samples.add(
+          new LatencyAnalysis.NodeSample(
+              node.id(),
+              peer.host(),
+              status == null ? Map.of() : status.latencies(),
+              liveness.getRoundTripNanos(peer),
+              responseTimes.getResponseNanos(peer),
+              slowNodes.contains(peer)));
+      if (node.listMemberIds().stream().anyMatch(isSelected::test)) {
+        listedIds.add(node.id());
+      }
+    }
+    return new LatencyAnalysis(samples)
+        .describeGroup(it -> listedIds.contains(it.nodeId()), leaderId, orderModule);
   }
 
   private MemberHealth describeMember(long memberId, Node node) {

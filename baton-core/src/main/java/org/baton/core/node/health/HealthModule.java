@@ -64,7 +64,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
   @Override
   public void onState(GroupState state, Roster newRoster) {
     reporter.updateState(state, newRoster);
-    inspector.updateMembership(state.membership());
+    inspector.updateState(state, newRoster);
     if (newRoster != roster) {
       roster = newRoster;
       statuses.updateMembers(state.membership(), newRoster);

@@ -51,6 +51,7 @@ final class StatusReporter implements FailureDetector.Events {
   private final Timer newsTimer;
   private final Timer selfReportTimer;
   private final MulticastGauge multicastGauge;
+  private final NodeLatencies latencies = new NodeLatencies();
   private final Set<Long> suspectIds = new LinkedHashSet<>();
   private @Nullable Roster roster;
 
@@ -78,7 +79,7 @@ final class StatusReporter implements FailureDetector.Events {
     context.subscribe(FailureDetector.SERVICE, this);
     context.subscribe(Transport.SERVICE, _ -> reportSoon());
     context.subscribe(PeerLiveness.SERVICE, (source, _, _) -> reportTo(List.of(source)));
-    context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
+    context.subscribe(NodeMembers.SERVICE, this::onRequest);
   }
 
   void updateState(GroupState state, Roster newRoster) {
@@ -116,9 +117,11 @@ final class StatusReporter implements FailureDetector.Events {
     return suspectIds.contains(nodeId);
   }
 
-  private void onRequest(NodeRequest request) {
+  private void onRequest(long memberId, NodeRequest request) {
     if (request instanceof NodeRequest.ReportChanged) {
       reportSoon();
+    } else if (request instanceof NodeRequest.ReportLatencies report) {
+      latencies.recordReport(memberId, report.latencies(), clock.getNanos());
     }
   }
 
@@ -173,7 +176,8 @@ final class StatusReporter implements FailureDetector.Events {
             .map(Peer::id)
             .toList(),
         members.listReports().stream().filter(this::isCurrent).toList(),
-        liveness.listFailedFollowers());
+        liveness.listFailedFollowers(),
+ latencies.getSlowest(clock.getNanos()));
   }
 
   private Map<Long, Long> collectSilences() {

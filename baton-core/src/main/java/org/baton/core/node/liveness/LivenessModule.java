@@ -152,6 +152,11 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   }
 
   @Override
+  public long getRoundTripNanos(Peer node) {
+    return table.getState(node).getRoundTripNanos();
+  }
+
+  @Override
   public boolean isResponsive(Peer node) {
     return table.isResponsive(table.getState(node));
   }

@@ -91,6 +91,7 @@ public final class EndorserModule
     this.flow = context.require(Flow.SERVICE);
     this.replacement = context.require(Replacement.SERVICE);
     this.blocks = new OfferedBlocks(context);
+    blocks.observeWaits(local.platform()::nanoTime, local.tracer()::recordOrderModule);
     this.timeout = new OrderingTimeout(local.config().batchInterval());
     this.probe = new RoundTripProbe(context, roundTrips);
     this.deadlineTimer = new Timer(context, this::checkDeadline);

@@ -1,5 +1,7 @@
 package org.baton.core.node.order;
 
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,7 +37,7 @@ public final class OfferedBlocks {
    */
   private static final int MAX_OUTPUT_RANGES = 1 << 20;
 
-  private record OfferedBlock(BlockId id, int runCount, long offerNanos, BitSet takenRuns) {}
+  private record OfferedBlock(BlockId id, int runCount, long offerNanos, long offerPlatformNanos, BitSet takenRuns) {}
 
   private final Agreement agreement;
   private final Lanes lanes;
@@ -48,11 +50,19 @@ public final class OfferedBlocks {
 
   private final Deque<RunRange> takenOutput = new ArrayDeque<>();
   private final Deque<RunRange> output = new ArrayDeque<>();
+  private LongSupplier platformClock = () -> 0;
+  private LongConsumer waitListener = _ -> {};
 
   public OfferedBlocks(ModuleContext context) {
     this.agreement = context.require(Agreement.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.clock = context.require(Clock.SERVICE);
+  }
+
+  /** Passes the time from the offer of each block until its last run is taken to {@code listener}. */
+  public void observeWaits(LongSupplier newPlatformClock, LongConsumer listener) {
+    platformClock = newPlatformClock;
+    waitListener = listener;
   }
 
   /** Follows the lanes of the voters of {@code roster}, and forgets all others. */
@@ -78,7 +88,7 @@ public final class OfferedBlocks {
       offeredPositions.put(id.writerId(), id.sequence());
       BlockHeader header = lanes.getBlock(id).copyHeader();
       OfferedBlock block =
-          new OfferedBlock(id, header.getRunCount(), clock.getNanos(), new BitSet());
+          new OfferedBlock(id, header.getRunCount(), clock.getNanos(), platformClock.getAsLong(), new BitSet());
       unreleasedBlocks.put(id, block);
       pendingBlocks.put(id, block);
       agreement.offerBlock(header);
@@ -192,6 +202,7 @@ public final class OfferedBlocks {
       firstIndex = takenRuns.nextClearBit(endIndex);
     }
     if (takenRuns.nextClearBit(0) == block.runCount()) {
+      waitListener.accept(platformClock.getAsLong() - block.offerPlatformNanos());
       pendingBlocks.remove(block.id());
     }
   }

@@ -98,6 +98,11 @@ public final class ResponseMonitor implements ResponseTimes, Group.Events {
   }
 
   @Override
+  public long getResponseNanos(Peer node) {
+    return table.findResponses(node).map(NodeResponses::getResponseNanos).orElse(0L);
+  }
+
+  @Override
   public List<Peer> listSlowNodes() {
     return table.listSlowNodes(clock.getNanos());
   }
