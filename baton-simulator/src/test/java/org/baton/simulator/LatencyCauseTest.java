@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.baton.core.member.diagnostics.Diagnostics.Coverage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -52,6 +53,9 @@ final class LatencyCauseTest {
                 },
                 cluster -> {
                   cluster.forbidEvictions();
+                  for (SimulatedMember member : cluster.getMembers()) {
+                    cluster.findDisk(member.getIndex()).orElseThrow().setUsualLatencyMillis(0.5);
+                  }
                   cluster.getWorkload().start(Workload.Settings.steady(300));
                   cluster.runFor(Duration.ofSeconds(3));
                   script.accept(cluster, hardware.join());
@@ -60,9 +64,7 @@ final class LatencyCauseTest {
   }
 
   private static GroupLatency getLatency(Cluster cluster) {
-    GroupLatency l = cluster.await(cluster.getMembers().getLast().collectDiagnostics()).latency();
-    System.out.println("DEBUG " + l.stages().stream().map(it -> it.stage() + " " + it.medianMillis() + "/" + it.worstMillis()).toList() + l.causes().stream().map(Cause::description).toList());
-    return l;
+    return cluster.await(cluster.getMembers().getLast().collectDiagnostics(Coverage.GROUP)).latency();
   }
 
   private static Cause awaitSoleCause(Cluster cluster) {
@@ -78,6 +80,11 @@ final class LatencyCauseTest {
       GroupLatency latency = getLatency(cluster);
       assertThat(latency.stages()).extracting(it -> it.stage()).contains(Stage.values());
       assertThat(latency.causes()).isEmpty();
+      assertThat(latency.hosts())
+          .allSatisfy(
+              it ->
+                  assertThat(Stage.PATH.stream().mapToDouble(it.stageMillis()::get).sum())
+                      .isCloseTo(it.stageMillis().get(Stage.TOTAL), withinPercentage(30)));
     }
   }
 

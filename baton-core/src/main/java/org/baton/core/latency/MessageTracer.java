@@ -29,6 +29,9 @@ public final class MessageTracer {
     final long sendNanos;
     @Nullable RunTrace trace;
 
+    /** Converts the times of {@link #trace} to this member's clock. */
+    long shiftNanos;
+
     Sample(long sequence, long weight, long sendNanos) {
       this.sequence = sequence;
       this.weight = weight;
@@ -38,6 +41,7 @@ public final class MessageTracer {
 
   private final long memberId;
   private final LongSupplier clock;
+  private final LongSupplier epochMicros;
   private final SplittableRandom random;
   private final Map<Stage, HistogramRecorder> recorders = new EnumMap<>(Stage.class);
 
@@ -53,13 +57,27 @@ public final class MessageTracer {
   /** The messages from the last sample to the next. */
   private long stride = 1;
 
+  /** Creates a tracer for a member without a node. */
   public MessageTracer(long memberId, LongSupplier clock) {
+    this(memberId, clock, () -> 0);
+  }
+
+  public MessageTracer(long memberId, LongSupplier clock, LongSupplier epochMicros) {
+    this.epochMicros = epochMicros;
     this.memberId = memberId;
     this.clock = clock;
     this.random = new SplittableRandom(memberId);
     for (Stage stage : Stage.values()) {
       recorders.put(stage, new HistogramRecorder());
     }
+  }
+
+  /**
+   * Returns the wall clock minus the platform clock. The platform clocks of a host's processes may
+   * have different origins, but they share the wall clock.
+   */
+  public long readClockOffsetNanos() {
+    return 1000 * epochMicros.getAsLong() - clock.getAsLong();
   }
 
   public void recordSend(long sequence) {
@@ -112,6 +130,7 @@ public final class MessageTracer {
       for (Sample sample : samples) {
         if (sample.sequence >= trace.firstSequence() && sample.sequence <= trace.lastSequence()) {
           sample.trace = trace;
+          sample.shiftNanos = trace.clockOffsetNanos() - readClockOffsetNanos();
         }
       }
     }
@@ -138,16 +157,18 @@ public final class MessageTracer {
       trace.proposedNanos(),
       trace.executedNanos(),
       trace.durableNanos(),
-      clock.getAsLong()
     };
+    long nowNanos = Math.max(clock.getAsLong(), sample.sendNanos);
     // A slot can arrive before its block, which leaves the ordering stage empty.
     long startNanos = sample.sendNanos;
     for (int index = 0; index < endNanos.length; index++) {
-      long durationNanos = Math.max(endNanos[index] - startNanos, 0);
+      long durationNanos =
+          Math.clamp(endNanos[index] + sample.shiftNanos - startNanos, 0, nowNanos - startNanos);
       getRecorder(Stage.PATH.get(index)).recordLatency(durationNanos, sample.weight);
       startNanos += durationNanos;
     }
-    getRecorder(Stage.TOTAL).recordLatency(startNanos - sample.sendNanos, sample.weight);
+    getRecorder(Stage.DELIVERY).recordLatency(nowNanos - startNanos, sample.weight);
+    getRecorder(Stage.TOTAL).recordLatency(nowNanos - sample.sendNanos, sample.weight);
   }
 
   public void recordArchiveWrite(long durationNanos) {

@@ -1,6 +1,10 @@
 package org.baton.core.latency;
 
-/** When a run passed each {@link Stage} on its sender's node, in platform time. */
+/**
+ * When a run passed each {@link Stage} on its sender's node, in the delegate's platform time.
+ *
+ * @param clockOffsetNanos see {@link MessageTracer#readClockOffsetNanos}
+ */
 public record RunTrace(
     long senderId,
     long firstSequence,
@@ -9,4 +13,5 @@ public record RunTrace(
     long storedNanos,
     long proposedNanos,
     long executedNanos,
-    long durableNanos) {}
+    long durableNanos,
+    long clockOffsetNanos) {}

@@ -35,7 +35,7 @@ public record LocalMember(
         platform,
         counters,
         new TurnBudget(platform::nanoTime),
-        new MessageTracer(self.id(), platform::nanoTime));
+        new MessageTracer(self.id(), platform::nanoTime, platform::getEpochMicros));
   }
 
   public LocalMember withSelf(Peer newSelf) {

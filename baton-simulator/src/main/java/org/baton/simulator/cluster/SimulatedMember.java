@@ -171,7 +171,11 @@ public final class SimulatedMember {
   }
 
   public CompletableFuture<Diagnostics> collectDiagnostics() {
-    return member.collectDiagnostics(Diagnostics.Coverage.SELF);
+    return collectDiagnostics(Diagnostics.Coverage.SELF);
+  }
+
+  public CompletableFuture<Diagnostics> collectDiagnostics(Diagnostics.Coverage coverage) {
+    return member.collectDiagnostics(coverage);
   }
 
   void leave() {

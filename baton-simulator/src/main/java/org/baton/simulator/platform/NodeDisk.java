@@ -12,7 +12,7 @@ public final class NodeDisk {
   private final EventQueue events;
   private final SeededRandom random;
   private final List<Runnable> pendingTasks = new ArrayList<>();
-  private final double usualLatencyMillis;
+  private double usualLatencyMillis;
   private SimulatedDisk files = new SimulatedDisk();
   private long extraLatencyNanos;
   private boolean hung;
@@ -30,6 +30,11 @@ public final class NodeDisk {
   /** No process may be using the disk. */
   public void replaceFiles(SimulatedDisk newFiles) {
     files = newFiles;
+  }
+
+  /** Replaces the random latency of this disk. */
+  public void setUsualLatencyMillis(double millis) {
+    usualLatencyMillis = millis;
   }
 
   public void setExtraLatencyNanos(long nanos) {

@@ -49,7 +49,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
     this.verifier = new SuspicionVerifier(channel);
     this.inspector = new HealthInspector(context, local, statuses);
     this.linkChecker = new LinkChecker(context, reporter::forgetMulticastFailures);
-    this.runTracer = new RunTracer(context, local.platform()::nanoTime);
+    this.runTracer = new RunTracer(context, local);
     context.subscribe(Group.SERVICE, this);
   }
 

@@ -1,5 +1,7 @@
 package org.baton.core.node.health;
 
+import org.baton.core.latency.MessageTracer;
+import org.baton.core.system.LocalMember;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -32,6 +34,7 @@ public final class RunTracer implements Group.Events {
       long executedNanos) {}
 
   private final LongSupplier clock;
+  private final MessageTracer tracer;
   private final Group group;
   private final Lanes lanes;
   private final Archives archives;
@@ -41,8 +44,9 @@ public final class RunTracer implements Group.Events {
   /** The arrival times of the recent slots, by index modulo the length. */
   private final long[] slotNanos = new long[SLOT_COUNT];
 
-  RunTracer(ModuleContext context, LongSupplier clock) {
-    this.clock = clock;
+  RunTracer(ModuleContext context, LocalMember local) {
+    this.clock = local.platform()::nanoTime;
+    this.tracer = local.tracer();
     this.group = context.require(Group.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.archives = context.require(Archives.SERVICE);
@@ -109,7 +113,7 @@ public final class RunTracer implements Group.Events {
                   run.storedNanos(),
                   run.proposedNanos(),
                   run.executedNanos(),
-                  clock.getAsLong())));
+                  clock.getAsLong(), tracer.readClockOffsetNanos())));
     }
     return traces;
   }
