@@ -1,6 +1,5 @@
 package org.baton.cli;
 
-import org.baton.cli.operator.LatencyCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -19,6 +18,7 @@ import org.baton.cli.operator.ClusterCommand;
 import org.baton.cli.operator.CredentialsCommand;
 import org.baton.cli.operator.EvictCommand;
 import org.baton.cli.operator.HistoryCommand;
+import org.baton.cli.operator.LatencyCommand;
 import org.baton.cli.operator.MemberCommand;
 import org.baton.cli.operator.RollbackCommand;
 import org.baton.cli.operator.SendCommand;

@@ -1,6 +1,5 @@
 package org.baton.monitor;
 
-import org.baton.core.node.health.GroupLatency;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -22,6 +21,7 @@ import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.core.assembly.ManagedMember;
 import org.baton.core.latency.LatencyHistogram;
+import org.baton.core.node.health.GroupLatency;
 import org.baton.core.node.health.MemberHealth;
 import org.baton.runtime.admin.MemberReport;
 

@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.core.member.diagnostics.Diagnostics.Coverage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -13,6 +12,7 @@ import java.util.function.BiConsumer;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.core.latency.Stage;
+import org.baton.core.member.diagnostics.Diagnostics.Coverage;
 import org.baton.core.node.health.GroupLatency;
 import org.baton.core.node.health.GroupLatency.Cause;
 import org.baton.core.node.health.GroupLatency.Kind;
@@ -64,7 +64,9 @@ final class LatencyCauseTest {
   }
 
   private static GroupLatency getLatency(Cluster cluster) {
-    return cluster.await(cluster.getMembers().getLast().collectDiagnostics(Coverage.GROUP)).latency();
+    return cluster
+        .await(cluster.getMembers().getLast().collectDiagnostics(Coverage.GROUP))
+        .latency();
   }
 
   private static Cause awaitSoleCause(Cluster cluster) {
@@ -90,7 +92,10 @@ final class LatencyCauseTest {
 
   private static List<SimulatedMember> slowDownArchives(Cluster cluster, int count) {
     List<SimulatedMember> archives =
-        cluster.getMembers().stream().filter(SimulatedMember::isArchiveMember).limit(count).toList();
+        cluster.getMembers().stream()
+            .filter(SimulatedMember::isArchiveMember)
+            .limit(count)
+            .toList();
     archives.forEach(it -> cluster.getFaults().slowDisk(it, Duration.ofMillis(20), FAULT_DURATION));
     return archives;
   }

@@ -38,15 +38,16 @@ public final class StatusCommand extends AdminCommand {
   @Option(
       names = "--all",
       description =
-          "List every row, not only the " + StatusTables.MAX_ROW_COUNT + " most important of each table.")
+          "List every row, not only the "
+              + StatusTables.MAX_ROW_COUNT
+              + " most important of each table.")
   private boolean showsAllRows;
 
   @Override
   int run(AdminClient client, MemberReport report) throws IOException {
     List<String> lines = new ArrayList<>(formatSummary(report));
     lines.addAll(ArchiveTable.formatTable(report.status().archive()));
-    lines.addAll(
-        StatusTables.create(showsAllRows).formatTables(report));
+    lines.addAll(StatusTables.create(showsAllRows).formatTables(report));
     console.printReport(report, lines);
     Optional.ofNullable(report.status().counters().get(TcpNetwork.CERTIFICATE_EXPIRY_GAUGE))
         .ifPresent(seconds -> CertificateExpiry.warnIfDue(console, Instant.ofEpochSecond(seconds)));
@@ -132,7 +133,11 @@ public final class StatusCommand extends AdminCommand {
     return List.of(
         List.of(
             "health",
-            Console.formatList(counts) + (diagnostics.latency().causes().isEmpty() ? "" : ", but messages are delayed") + " (observed by " + diagnostics.observer().get() + ")"),
+            Console.formatList(counts)
+                + (diagnostics.latency().causes().isEmpty() ? "" : ", but messages are delayed")
+                + " (observed by "
+                + diagnostics.observer().get()
+                + ")"),
         List.of(
             "throttled",
             throttlingMembers.isEmpty()

@@ -1,9 +1,9 @@
 package org.baton.core.service;
 
-import org.baton.core.latency.RecentLatency;
-import org.baton.core.latency.Stage;
 import java.util.Map;
 import org.baton.api.Peer;
+import org.baton.core.latency.RecentLatency;
+import org.baton.core.latency.Stage;
 import org.baton.core.state.Command;
 import org.baton.core.state.Joiner;
 

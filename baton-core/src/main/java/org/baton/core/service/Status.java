@@ -1,9 +1,9 @@
 package org.baton.core.service;
 
-import org.baton.core.latency.RecentLatency;
-import org.baton.core.latency.Stage;
 import java.util.List;
 import java.util.Map;
+import org.baton.core.latency.RecentLatency;
+import org.baton.core.latency.Stage;
 import org.baton.core.state.Removal;
 import org.baton.spi.service.Round;
 

@@ -1,6 +1,5 @@
 package org.baton.runtime.admin;
 
-import org.baton.core.node.health.GroupLatency;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,6 +28,7 @@ import org.baton.api.SwapRequest;
 import org.baton.api.View;
 import org.baton.core.assembly.ManagedMember;
 import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.node.health.GroupLatency;
 import org.baton.core.platform.Network;
 import org.baton.runtime.admin.AdminClient.UnavailableException;
 import org.baton.runtime.admin.SwapProgress.Phase;
@@ -53,7 +53,7 @@ class AdminProtocolTest {
           List.of(),
           Optional.empty(),
           List.of(),
- GroupLatency.UNKNOWN);
+          GroupLatency.UNKNOWN);
   private static final SwapRequest REQUEST = SwapRequest.rollback();
 
   private final List<Thread> pollers = new ArrayList<>();

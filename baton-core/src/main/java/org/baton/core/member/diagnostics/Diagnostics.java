@@ -1,10 +1,10 @@
 package org.baton.core.member.diagnostics;
 
-import org.baton.core.node.health.GroupLatency;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.node.health.GroupLatency;
 import org.baton.core.node.health.MemberHealth;
 import org.baton.core.node.health.Suspicion;
 import org.baton.core.stack.ModuleBindings;

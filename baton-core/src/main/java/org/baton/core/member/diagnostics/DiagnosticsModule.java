@@ -1,6 +1,5 @@
 package org.baton.core.member.diagnostics;
 
-import org.baton.core.node.health.GroupLatency;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -27,6 +26,7 @@ import org.baton.core.member.diagnostics.Diagnostics.SwapPhase;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.node.execution.AcceptanceMonitor;
 import org.baton.core.node.health.GroupHealth;
+import org.baton.core.node.health.GroupLatency;
 import org.baton.core.node.health.HealthInspector;
 import org.baton.core.node.health.MemberHealth;
 import org.baton.core.slot.EpochStart;
@@ -215,7 +215,7 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
         deployment == null
             ? List.of()
             : deployment.getAcceptedModules().stream().filter(ModuleSpec::hasArtifact).toList(),
- health.map(GroupHealth::latency).orElse(GroupLatency.UNKNOWN));
+        health.map(GroupHealth::latency).orElse(GroupLatency.UNKNOWN));
   }
 
   private Optional<Stall> findStall(long maxSendWaitNanos) {

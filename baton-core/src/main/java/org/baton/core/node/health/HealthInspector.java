@@ -1,12 +1,8 @@
 package org.baton.core.node.health;
 
-import org.baton.spi.Roster;
-import org.baton.core.service.ResponseTimes;
-import org.baton.core.state.GroupState;
-import org.baton.api.ModuleKind;
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,18 +11,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Flow;
 import org.baton.core.service.ObservedMember;
 import org.baton.core.service.PeerLiveness;
+import org.baton.core.service.ResponseTimes;
 import org.baton.core.service.Status;
 import org.baton.core.service.Statuses;
-import org.baton.core.state.Membership;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Node;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 
 /** Presents a coordinator's {@link Statuses} to operators, by member. */
@@ -130,7 +129,12 @@ public final class HealthInspector {
         }
       }
     }
-    return new GroupHealth(getDelegate(self), members, listedSuspicions, maxSendWaitNanos, describeLatency(isSelected));
+    return new GroupHealth(
+        getDelegate(self),
+        members,
+        listedSuspicions,
+        maxSendWaitNanos,
+        describeLatency(isSelected));
   }
 
   private GroupLatency describeLatency(LongPredicate isSelected) {

@@ -101,7 +101,8 @@ final class LatencyAnalysis {
             .filter(it -> 2 * it.getMicros(Stage.ARCHIVE_WRITE) > micros && !it.isSlow())
             .toList();
     return explainsLatency(micros, MIN_DELAY_MICROS)
-        ? createCause(Kind.DISK, Stage.SYNC, this::getMedianMicros, awaited, "waiting for the disk on")
+        ? createCause(
+            Kind.DISK, Stage.SYNC, this::getMedianMicros, awaited, "waiting for the disk on")
         : Optional.empty();
   }
 
@@ -136,7 +137,11 @@ final class LatencyAnalysis {
     return worst.getMicros(Stage.TOTAL) > 0
         ? createCause(kind, findStageOfExcess(worst), worst::getMicros, slowNodes, subject)
         : createCause(
-            kind, findLongestStage(this::getMedianMicros), this::getMedianMicros, slowNodes, subject);
+            kind,
+            findLongestStage(this::getMedianMicros),
+            this::getMedianMicros,
+            slowNodes,
+            subject);
   }
 
   /** In a large group, a coordinator has no response time for most nodes. */
@@ -160,7 +165,11 @@ final class LatencyAnalysis {
   }
 
   private static Optional<Cause> createCause(
-      Kind kind, Stage stage, ToLongFunction<Stage> micros, List<NodeSample> named, String subject) {
+      Kind kind,
+      Stage stage,
+      ToLongFunction<Stage> micros,
+      List<NodeSample> named,
+      String subject) {
     if (named.isEmpty()) {
       return Optional.empty();
     }

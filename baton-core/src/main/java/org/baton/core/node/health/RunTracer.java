@@ -1,10 +1,9 @@
 package org.baton.core.node.health;
 
-import org.baton.core.latency.MessageTracer;
-import org.baton.core.system.LocalMember;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.baton.core.latency.MessageTracer;
 import org.baton.core.latency.RunTrace;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Group;
@@ -14,6 +13,7 @@ import org.baton.core.service.SlotExchange;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.slot.ExecutedSlot.DeliveredRun;
+import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
 
 /** Times the sampled runs of this node's members, from the outbox until they are durable. */
@@ -113,7 +113,8 @@ public final class RunTracer implements Group.Events {
                   run.storedNanos(),
                   run.proposedNanos(),
                   run.executedNanos(),
-                  clock.getAsLong(), tracer.readClockOffsetNanos())));
+                  clock.getAsLong(),
+                  tracer.readClockOffsetNanos())));
     }
     return traces;
   }

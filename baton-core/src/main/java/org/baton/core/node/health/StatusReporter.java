@@ -177,7 +177,7 @@ final class StatusReporter implements FailureDetector.Events {
             .toList(),
         members.listReports().stream().filter(this::isCurrent).toList(),
         liveness.listFailedFollowers(),
- latencies.getSlowest(clock.getNanos()));
+        latencies.getSlowest(clock.getNanos()));
   }
 
   private Map<Long, Long> collectSilences() {

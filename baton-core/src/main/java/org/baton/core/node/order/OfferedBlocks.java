@@ -1,7 +1,5 @@
 package org.baton.core.node.order;
 
-import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,6 +13,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.baton.core.service.Lanes;
 import org.baton.core.slot.EndorsedRuns;
@@ -37,7 +37,8 @@ public final class OfferedBlocks {
    */
   private static final int MAX_OUTPUT_RANGES = 1 << 20;
 
-  private record OfferedBlock(BlockId id, int runCount, long offerNanos, long offerPlatformNanos, BitSet takenRuns) {}
+  private record OfferedBlock(
+      BlockId id, int runCount, long offerNanos, long offerPlatformNanos, BitSet takenRuns) {}
 
   private final Agreement agreement;
   private final Lanes lanes;
@@ -59,7 +60,9 @@ public final class OfferedBlocks {
     this.clock = context.require(Clock.SERVICE);
   }
 
-  /** Passes the time from the offer of each block until its last run is taken to {@code listener}. */
+  /**
+   * Passes the time from the offer of each block until its last run is taken to {@code listener}.
+   */
   public void observeWaits(LongSupplier newPlatformClock, LongConsumer listener) {
     platformClock = newPlatformClock;
     waitListener = listener;
@@ -88,7 +91,8 @@ public final class OfferedBlocks {
       offeredPositions.put(id.writerId(), id.sequence());
       BlockHeader header = lanes.getBlock(id).copyHeader();
       OfferedBlock block =
-          new OfferedBlock(id, header.getRunCount(), clock.getNanos(), platformClock.getAsLong(), new BitSet());
+          new OfferedBlock(
+              id, header.getRunCount(), clock.getNanos(), platformClock.getAsLong(), new BitSet());
       unreleasedBlocks.put(id, block);
       pendingBlocks.put(id, block);
       agreement.offerBlock(header);
