@@ -1,7 +1,10 @@
 package org.baton.core.service;
 
 import org.baton.core.state.SyncReport;
+import java.util.Map;
 import org.baton.api.Peer;
+import org.baton.core.latency.RecentLatency;
+import org.baton.core.latency.Stage;
 import org.baton.core.state.Command;
 import org.baton.core.state.Joiner;
 
@@ -12,6 +15,8 @@ public sealed interface NodeRequest {
 
   /** The member's archive has changed, or a heartbeat interval has passed. */
   record ReportSync(SyncReport report) implements NodeRequest {}
+  /** The member's latencies in the last few seconds. */
+  record ReportLatencies(Map<Stage, RecentLatency> latencies) implements NodeRequest {}
 
   /** A joiner has applied to a member of the leading node. */
   record Admit(Joiner joiner) implements NodeRequest {}
