@@ -8,8 +8,8 @@ import org.baton.core.state.ArchivePosition;
 import org.baton.spi.Service;
 
 /**
- * What this node knows about the group's archives. A slot is durable once a majority of the
- * archive members have synced it. In a memory-only group, every executed slot counts as durable.
+ * What this node knows about the group's archives. A slot is durable once a majority of the archive
+ * members have synced it. In a memory-only group, every executed slot counts as durable.
  */
 public interface Archives {
   Service<Archives, Service.None, Events> SERVICE =

@@ -1,12 +1,12 @@
 package org.baton.core.service;
 
-import org.baton.core.state.SyncReport;
 import java.util.Map;
 import org.baton.api.Peer;
 import org.baton.core.latency.RecentLatency;
 import org.baton.core.latency.Stage;
 import org.baton.core.state.Command;
 import org.baton.core.state.Joiner;
+import org.baton.core.state.SyncReport;
 
 /** A message from a member to its node. It may be lost, so its sender repeats it. */
 public sealed interface NodeRequest {
@@ -15,6 +15,7 @@ public sealed interface NodeRequest {
 
   /** The member's archive has changed, or a heartbeat interval has passed. */
   record ReportSync(SyncReport report) implements NodeRequest {}
+
   /** The member's latencies in the last few seconds. */
   record ReportLatencies(Map<Stage, RecentLatency> latencies) implements NodeRequest {}
 

@@ -25,8 +25,8 @@ public sealed interface StreamRecord {
   record Executed(ExecutedSlot slot, Optional<StateChange> change) implements StreamRecord {}
 
   /**
-   * The slots up to {@code slotIndex} are durable. One follows each executed slot and each
-   * advance. A new delegate may start at an earlier slot than its predecessor had reached.
+   * The slots up to {@code slotIndex} are durable. One follows each executed slot and each advance.
+   * A new delegate may start at an earlier slot than its predecessor had reached.
    *
    * @param snapshotTurnId the archiving member that may take a snapshot, or 0
    */

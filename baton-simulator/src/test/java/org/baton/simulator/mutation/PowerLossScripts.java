@@ -90,8 +90,8 @@ final class PowerLossScripts {
   }
 
   /**
-   * The archives follow the log and deliver a large message, but no other node hears from them. Their
-   * successors have room for a snapshot and the view record, and not for that message.
+   * The archives follow the log and deliver a large message, but no other node hears from them.
+   * Their successors have room for a snapshot and the view record, and not for that message.
    */
   void losePowerAfterUnreportedSync() {
     cluster.getWorkload().stop();

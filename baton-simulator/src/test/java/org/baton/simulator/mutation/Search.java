@@ -64,8 +64,7 @@ enum Search {
       case POWER_LOSS_AFTER_TRUNCATION ->
           runScript(seed, PowerLossScripts::losePowerAfterTruncation);
       case POWER_LOSS_AFTER_UNREPORTED_SYNC ->
-          runScript(
-              seed, ClusterSettings.of(5), 2, PowerLossScripts::losePowerAfterUnreportedSync);
+          runScript(seed, ClusterSettings.of(5), 2, PowerLossScripts::losePowerAfterUnreportedSync);
       case POWER_LOSS_IN_REPLAY -> runScript(seed, PowerLossScripts::losePowerInReplay);
       case POWER_LOSS_IN_ARCHIVE_CHANGE ->
           runScript(seed, PowerLossScripts::losePowerInArchiveChange);
@@ -124,7 +123,8 @@ enum Search {
 
   private static List<Violation> runScript(
       long seed, ClusterSettings group, int archiveCount, Consumer<PowerLossScripts> script) {
-    ClusterSettings settings = group.withArchive(new ClusterSettings.Archive(archiveCount, 1 << 20));
+    ClusterSettings settings =
+        group.withArchive(new ClusterSettings.Archive(archiveCount, 1 << 20));
     return new Simulation(seed, settings, null)
         .run(Scripts.addLoad(cluster -> script.accept(new PowerLossScripts(cluster))))
         .violations();

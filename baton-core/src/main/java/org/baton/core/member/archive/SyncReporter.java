@@ -25,18 +25,13 @@ final class SyncReporter {
     this.lastReport = SyncReport.createInitial(memberId);
   }
 
-  void report(
-      ArchivePosition position, ArchiveMember.State state, boolean snapshotDue) {
+  void report(ArchivePosition position, ArchiveMember.State state, boolean snapshotDue) {
     if (!position.equals(lastReport.position())
         || state != lastReport.state()
         || snapshotDue != lastReport.snapshotDue()) {
       lastReport =
           new SyncReport(
-              lastReport.memberId(),
-              lastReport.version() + 1,
-              position,
-              state,
-              snapshotDue);
+              lastReport.memberId(), lastReport.version() + 1, position, state, snapshotDue);
     } else if (clock.getNanos() < repeatNanos) {
       return;
     }

@@ -2,13 +2,6 @@ package org.baton.core.node.durability;
 
 import static java.util.Objects.requireNonNull;
 
-import org.baton.core.state.SyncReport;
-import org.baton.core.state.Command;
-import org.baton.core.service.SyncedSlots;
-import org.baton.core.service.RemovalNotice;
-import org.baton.core.service.NodeRequest;
-import org.baton.core.service.NodeMembers;
-import org.baton.core.service.GroupLog;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
@@ -17,13 +10,20 @@ import org.baton.api.ArchiveMember;
 import org.baton.core.node.durability.SavedDurability.HeldSlot;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Group;
+import org.baton.core.service.GroupLog;
+import org.baton.core.service.NodeMembers;
+import org.baton.core.service.NodeRequest;
 import org.baton.core.service.NodeStream;
+import org.baton.core.service.RemovalNotice;
 import org.baton.core.service.StreamRecord;
+import org.baton.core.service.SyncedSlots;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.ArchivePosition;
+import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.SyncReport;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -78,7 +78,12 @@ public final class DurabilityModule implements ProtocolModule, Archives, SyncedS
 
   public SavedDurability save() {
     return new SavedDurability(
-        position, archivedPosition, preparedPosition, durableEpoch, List.copyOf(heldSlots), reports.save());
+        position,
+        archivedPosition,
+        preparedPosition,
+        durableEpoch,
+        List.copyOf(heldSlots),
+        reports.save());
   }
 
   /** Called before the {@link Group} notifies of {@code savedState}. */

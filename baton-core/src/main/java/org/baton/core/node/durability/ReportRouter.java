@@ -12,8 +12,8 @@ import org.baton.spi.service.Channel;
 /** Sends the reports of this node's archives to the nodes that derive the durable point. */
 final class ReportRouter {
   /**
-   * Up to this many nodes, all get the reports. That saves the hop from the leader, for two to three
-   * times as many messages.
+   * Up to this many nodes, all get the reports. That saves the hop from the leader, for two to
+   * three times as many messages.
    */
   private static final int MAX_BROADCAST_NODE_COUNT = 5;
 

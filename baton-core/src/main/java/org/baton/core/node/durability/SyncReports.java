@@ -2,9 +2,8 @@ package org.baton.core.node.durability;
 
 import static java.util.Objects.requireNonNull;
 
-import org.baton.core.state.SyncReport;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +21,7 @@ import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Quorums;
+import org.baton.core.state.SyncReport;
 
 /**
  * The reports of each archiving member. Positions follow from the latest one that has arrived.
@@ -161,7 +161,9 @@ final class SyncReports {
   void update(Durability durability, Membership membership) {
     Set<Long> archivingIds = durability.collectArchivingIds();
     archivingIds.forEach(
-        id -> progressById.computeIfAbsent(id, _ -> new Progress(SyncReport.createInitial(id), checkpointCount)));
+        id ->
+            progressById.computeIfAbsent(
+                id, _ -> new Progress(SyncReport.createInitial(id), checkpointCount)));
     progressById.keySet().retainAll(archivingIds);
     progressById.forEach((id, progress) -> progress.removed = membership.findNodeOf(id).isEmpty());
     updateSnapshotTurn();

@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import org.baton.core.state.ArchivePosition;
-import org.baton.core.service.SyncedSlots;
 import java.util.List;
 import java.util.Map;
 import org.baton.api.Peer;
@@ -20,8 +18,10 @@ import org.baton.core.service.NodeStream;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.service.StreamRecord;
+import org.baton.core.service.SyncedSlots;
 import org.baton.core.service.VoterProgress;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.Command.Credit;
 import org.baton.core.state.GroupState;
@@ -132,7 +132,8 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
 
   @Override
   public boolean isWaitingForArchives() {
-    return getLag(archives.getDurablePoint().position().slotIndex(), clock.getNanos()).nanos() > credit.targetDelayNanos() / 2;
+    return getLag(archives.getDurablePoint().position().slotIndex(), clock.getNanos()).nanos()
+        > credit.targetDelayNanos() / 2;
   }
 
   @Override

@@ -1,12 +1,12 @@
 package org.baton.core.node.health;
 
-import org.baton.core.service.SyncedSlots;
 import org.baton.api.Peer;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
 import org.baton.core.service.Status;
 import org.baton.core.service.Statuses;
+import org.baton.core.service.SyncedSlots;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;

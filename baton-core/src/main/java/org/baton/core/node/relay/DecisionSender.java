@@ -1,17 +1,17 @@
 package org.baton.core.node.relay;
 
-import org.baton.spi.service.Channel;
-import org.baton.core.system.ChannelIds;
-import org.baton.core.service.SyncedSlots;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.service.SlotExchange;
+import org.baton.core.service.SyncedSlots;
+import org.baton.core.system.ChannelIds;
 import org.baton.spi.ModuleContext;
+import org.baton.spi.service.Channel;
 import org.baton.spi.service.Timer;
 
 /**
- * Sends decisions and durable points downward, until they cover the last slot for which this node is
- * responsible.
+ * Sends decisions and durable points downward, until they cover the last slot for which this node
+ * is responsible.
  */
 final class DecisionSender {
   record DurableSlot(long index) {}

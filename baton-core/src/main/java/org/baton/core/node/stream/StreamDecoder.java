@@ -57,8 +57,7 @@ public final class StreamDecoder {
    * @param state the state before the slot. It is null outside the group, and the result then has
    *     no runs, and no change other than a new epoch
    */
-  public StreamRecord.Executed decodeSlot(
-      ByteBuffer body, @Nullable GroupState state) {
+  public StreamRecord.Executed decodeSlot(ByteBuffer body, @Nullable GroupState state) {
     long slotIndex = body.position(Long.BYTES).getLong();
     long firstIndex = body.getLong();
     long lastIndex = body.getLong();

@@ -3,7 +3,6 @@ package org.baton.core.node.view;
 import static org.baton.core.state.DurableView.collectIds;
 import static org.baton.core.state.DurableView.listIds;
 
-import org.baton.core.state.ArchivePosition;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import org.baton.api.Restart;
 import org.baton.core.service.Archives;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.RepeatedCommand;
+import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;

@@ -1,8 +1,8 @@
 package org.baton.core.node.view;
 
-import org.baton.core.service.Archives;
 import java.util.Optional;
 import org.baton.core.node.failover.LeaderTask;
+import org.baton.core.service.Archives;
 import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
 import org.baton.core.service.NodeMembers;
