@@ -87,15 +87,16 @@ final class WarmUpGroup implements AutoCloseable {
     awaitCompiler();
   }
 
-  private void run() throws InterruptedException {
+  private void run() throws IOException, InterruptedException {
     if (isSecure()) {
       Baton.createCredentials(directory, name);
     }
     for (String host : HOSTS) {
       startMember(host);
     }
+    await(startSwap(WarmUpJar.createSwapRequest()));
     for (int swapIndex = 0; swapIndex < SWAP_COUNT; swapIndex++) {
-      Future<SwapRecord> swap = members.getLast().swap(createSwapRequest(swapIndex));
+      Future<SwapRecord> swap = startSwap(createSwapRequest(swapIndex));
       sendRounds();
       await(swap);
     }
@@ -159,17 +160,23 @@ final class WarmUpGroup implements AutoCloseable {
   }
 
   /** The swaps install the first three modules of each kind in turn. */
-  private SwapRequest createSwapRequest(int swapIndex) {
+  private static SwapRequest createSwapRequest(int swapIndex) {
     List<ModuleSpec> specs = new ArrayList<>();
     for (ModuleKind kind : ModuleKind.values()) {
       List<ModuleDescription> modules =
           Baton.listModules().stream().filter(module -> module.kind() == kind).toList();
       specs.add(ModuleSpec.of(kind, modules.get((swapIndex + 1) % SWAP_COUNT).name()));
     }
-    SwapRequest request = SwapRequest.of(specs.toArray(ModuleSpec[]::new));
-    return isSecure()
-        ? Credentials.inDirectory(directory, "operator").sign(name, request)
-        : request;
+    return SwapRequest.of(specs.toArray(ModuleSpec[]::new));
+  }
+
+  private Future<SwapRecord> startSwap(SwapRequest request) {
+    return members
+        .getLast()
+        .swap(
+            isSecure()
+                ? Credentials.inDirectory(directory, "operator").sign(name, request)
+                : request);
   }
 
   private void sendRounds() throws InterruptedException {

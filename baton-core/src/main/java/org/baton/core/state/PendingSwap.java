@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import org.baton.core.timing.TimingConfig;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,10 @@ public record PendingSwap(
     SwapProposal proposal, List<ModuleSpec> modules, List<Long> approvals, long trialId) {
   /** The ids that a trial reserves for its modules, and for the fixed modules that drive them. */
   public static final int TRIAL_MODULE_IDS = 8;
+
+  /** Every member starts to load the modules within this time, which no waiver undercuts. */
+  public static final long MAX_PREPARATION_DELAY_NANOS =
+      TimingConfig.DEFAULT.getGracePeriodNanos() * 4 / 5;
 
   public String getId() {
     return proposal.id();

@@ -1,5 +1,11 @@
 package org.baton.runtime.loader;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.baton.core.stack.AbandonedThreadError;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.FutureTask;
+import java.lang.reflect.Method;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -283,6 +289,25 @@ class JarModuleLoaderTest {
     } finally {
       System.clearProperty(property);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "while (true) {}",
+        "int count = 0; do {} while (count == 0);",
+        "Object value = null; do {} while (value == null);",
+        "Object value = 1; do {} while (value != null);"
+      })
+  void endsAnAbandonedThreadInEachKindOfLoop(String loop) throws Exception {
+    Artifact jar = compileJar(directory, "public static void spin() { %s }".formatted(loop));
+    Method spin = load(jar).getClass().getMethod("spin");
+    var task = new FutureTask<>(() -> spin.invoke(null));
+
+    AbandonedThreads.abandonThread(Thread.ofPlatform().daemon().start(task));
+
+    assertThatThrownBy(() -> task.get(30, TimeUnit.SECONDS))
+        .hasRootCauseInstanceOf(AbandonedThreadError.class);
   }
 
   private ModuleFactory load(Artifact jar) throws Refused {

@@ -20,6 +20,7 @@ import org.baton.core.node.swap.SwappableServices;
 import org.baton.core.service.NodeRequest;
 import org.baton.core.service.SwapPreparation;
 import org.baton.core.service.SwapPreparation.Result;
+import org.baton.core.member.transfer.PreparationOrder;
 import org.baton.core.state.Command;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
@@ -50,10 +51,12 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
   private final Consumer<Termination> terminator;
   private final LoadedModules loaded;
   private final Timer requestTimer;
+  private final Timer delayTimer;
   private final Map<String, SwapProposal> ownRequests = new LinkedHashMap<>();
   private final List<SwapRecord> finishedSwaps = new ArrayList<>();
   private @Nullable GroupState state;
   private Optional<SwapPreparation> preparation = Optional.empty();
+  private String delayedSwapId = "";
   private boolean hasLoadedModules;
 
   public SwapPreparer(ModuleContext context, LocalMember local, Consumer<Termination> terminator) {
@@ -62,6 +65,7 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
     this.terminator = terminator;
     this.loaded = new LoadedModules(context, this::reconcile);
     this.requestTimer = new Timer(context, this::submitRequests);
+    this.delayTimer = new Timer(context, this::reconcile);
     context.subscribe(OwnNode.SERVICE, this);
   }
 
@@ -118,6 +122,14 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
 
   @Override
   public void onState(GroupState newState, Roster roster) {
+    PendingSwap swap = newState.deployment().pendingSwap().orElse(null);
+    if (swap == null || swap.isInTrial()) {
+      delayTimer.cancel();
+    } else if (!swap.getId().equals(delayedSwapId)) {
+      delayedSwapId = swap.getId();
+      delayTimer.schedule(
+          PreparationOrder.computeDelayNanos(roster, swap.proposal().initiatorId()));
+    }
     state = newState;
     loaded.retainOnly(newState.deployment().getRetainedModules());
     finishRequests(newState.deployment());
@@ -137,7 +149,7 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
       }
     }
     PendingSwap swap = current.deployment().pendingSwap().orElse(null);
-    if (swap == null) {
+    if (swap == null || delayTimer.isScheduled()) {
       preparation = Optional.empty();
     } else if (preparation
         .filter(it -> it.swapId().equals(swap.getId()) && it.result() != Result.EXPIRED)

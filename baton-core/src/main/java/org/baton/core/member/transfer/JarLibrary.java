@@ -1,5 +1,6 @@
 package org.baton.core.member.transfer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -163,10 +164,9 @@ public final class JarLibrary implements ProtocolModule {
         .map(jar -> () -> readJar(hash, jar));
   }
 
+  /** The jars of a pending swap wait for this member's turn in the {@link PreparationOrder}. */
   private void fetchRetainedJars() {
-    retainedModules.stream()
-        .filter(ModuleSpec::hasArtifact)
-        .forEach(spec -> fetchJar(spec.artifactHash()));
+    requireNonNull(deployment).getAcceptedJarHashes().forEach(this::fetchJar);
   }
 
   /** Asks the other members and the data directory at once, so that a slow disk delays nothing. */

@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * relays chunks as they arrive. A member whose parent fails, and a joiner, fetch from any voter.
  */
 final class JarStore implements ChunkTransfer.Owner {
-  static final int FAN_OUT = 8;
   static final long FETCH_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
@@ -209,29 +208,12 @@ final class JarStore implements ChunkTransfer.Owner {
             .filter(member -> !member.equals(self))
             .orElse(null);
     if (initiator != null && jar.parentRefusals < MAX_PARENT_REFUSALS) {
-      return findParent(current, initiator);
+      return PreparationOrder.findParent(current, initiator);
     }
     if (initiator != null && jar.fallbackCount++ % 2 == 1) {
       return initiator;
     }
     List<Peer> others = current.getVoters().stream().filter(it -> !it.equals(self)).toList();
     return others.isEmpty() ? null : others.get((int) randomness.nextLong(others.size()));
-  }
-
-  /**
-   * One member of each host fetches from another host, so that a jar reaches a host once, and all
-   * hosts share the TLS handshakes. The oldest members come last, because they tend to hold roles.
-   */
-  static Peer findParent(Roster current, Peer initiator) {
-    Peer self = current.getSelf();
-    List<Peer> members = new ArrayList<>(current.getMembers().reversed());
-    members.sort(
-        Comparator.comparingInt(it -> it.equals(initiator) ? 0 : current.isEligible(it) ? 1 : 2));
-    List<Peer> heap = members.stream().filter(it -> it.host().equals(self.host())).toList();
-    if (heap.getFirst().equals(self)) {
-      Set<String> hosts = new HashSet<>();
-      heap = members.stream().filter(it -> hosts.add(it.host())).toList();
-    }
-    return heap.get((heap.indexOf(self) - 1) / FAN_OUT);
   }
 }

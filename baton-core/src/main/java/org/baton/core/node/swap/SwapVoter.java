@@ -90,7 +90,7 @@ final class SwapVoter {
       reset();
       swapId = swap.getId();
       swapStartNanos = clock.getNanos();
-      partialApprovalNanos = swapStartNanos;
+      partialApprovalNanos = swapStartNanos + PendingSwap.MAX_PREPARATION_DELAY_NANOS;
     }
     List<Long> voterIds = membership.findNode(self.id()).orElseThrow().voterIds();
     Set<Long> preparedIds = collectPreparedIds(voterIds);

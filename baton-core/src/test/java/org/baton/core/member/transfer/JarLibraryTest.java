@@ -1,5 +1,8 @@
 package org.baton.core.member.transfer;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.Function;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -177,7 +180,7 @@ class JarLibraryTest {
     assertThat(network.getNanos()).isLessThan(10 * FakeNetwork.DELAY_NANOS);
     assertThat(members)
         .map(it -> it.member.getCounter("transfer_bytes_sent"))
-        .allMatch(sent -> sent <= (long) JarStore.FAN_OUT * (Spool.CHUNK_BYTES + 1000));
+        .allMatch(sent -> sent <= (long) PreparationOrder.FAN_OUT * (Spool.CHUNK_BYTES + 1000));
   }
 
   @Test
@@ -193,21 +196,49 @@ class JarLibraryTest {
     remoteFetchers.remove(initiator);
     remoteFetchers.removeIf(
         it ->
-            JarStore.findParent(new Roster(it, voters, List.of(), roles), initiator)
+            PreparationOrder.findParent(new Roster(it, voters, List.of(), roles), initiator)
                 .host()
                 .equals(it.host()));
 
     assertThat(remoteFetchers).map(Peer::host).hasSize(39).doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 10, 50})
+  void membersOfAHostStartOneAfterAnotherAndAfterTheirParents(int membersPerHost) {
+    List<Peer> voters =
+        IntStream.range(0, 100)
+            .mapToObj(
+                index -> new Peer(index + 1, "m" + index, "host" + index / membersPerHost, ""))
+            .toList();
+    Roles roles = new Roles(voters.subList(0, 1), List.of());
+    Peer initiator = voters.get(57);
+    Function<Peer, Roster> createRoster = self -> new Roster(self, voters, List.of(), roles);
+    Function<Peer, Long> computeDelay =
+        member -> PreparationOrder.computeDelayNanos(createRoster.apply(member), initiator.id());
+
+    assertThat(computeDelay.apply(initiator)).isZero();
+    assertThat(voters.subList(0, membersPerHost))
+        .map(computeDelay)
+        .contains(0L)
+        .doesNotHaveDuplicates()
+        .allMatch(nanos -> nanos <= PendingSwap.MAX_PREPARATION_DELAY_NANOS);
+    for (Peer member : voters) {
+      if (!member.equals(initiator)) {
+        Peer parent = PreparationOrder.findParent(createRoster.apply(member), initiator);
+        assertThat(computeDelay.apply(parent)).isLessThanOrEqualTo(computeDelay.apply(member));
+      }
+    }
+  }
+
   @Test
   void membersBelowCrashedRelaysFetchElsewhere() {
     addMembers(80);
     network.faultProbability = 0.05;
-    members.reversed().subList(0, JarStore.FAN_OUT).forEach(it -> it.member.crashed = true);
+    members.reversed().subList(0, PreparationOrder.FAN_OUT).forEach(it -> it.member.crashed = true);
     startSwap();
 
-    assertThat(loadOnLiveMembers(spec)).hasSize(80 - JarStore.FAN_OUT).containsOnly("loaded");
+    assertThat(loadOnLiveMembers(spec)).hasSize(80 - PreparationOrder.FAN_OUT).containsOnly("loaded");
   }
 
   @Test
@@ -223,7 +254,7 @@ class JarLibraryTest {
   void joinerFetchesARetainedJarAfterTheInitiatorCrashed() {
     addMembers(3);
     startSwap();
-    network.runFor(Duration.ofSeconds(1));
+    loadOnLiveMembers(spec);
     members.getFirst().member.crashed = true;
     addMembers(1);
     notifyState(false, List.of(spec));
