@@ -2,6 +2,7 @@ package org.baton.core.node.health;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,18 +11,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Flow;
 import org.baton.core.service.ObservedMember;
 import org.baton.core.service.PeerLiveness;
+import org.baton.core.service.ResponseTimes;
 import org.baton.core.service.Status;
 import org.baton.core.service.Statuses;
-import org.baton.core.state.Membership;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Node;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 
 /** Presents a coordinator's {@link Statuses} to operators, by member. */
@@ -34,10 +38,13 @@ public final class HealthInspector {
   private final Archives archives;
   private final Flow flow;
   private final PeerLiveness liveness;
+  private final ResponseTimes responseTimes;
   private final Statuses statuses;
   private final SuspicionLog suspicions = new SuspicionLog();
   private final Map<Long, MemberHealth.ThrottleCause> throttleCauses = new HashMap<>();
   private List<Node> nodes = List.of();
+  private long leaderId;
+  private String orderModule = "";
   private long throttledNanos;
 
   HealthInspector(ModuleContext context, LocalMember local, Statuses statuses) {
@@ -47,6 +54,7 @@ public final class HealthInspector {
     this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
+    this.responseTimes = context.require(ResponseTimes.SERVICE);
     this.statuses = statuses;
   }
 
@@ -58,8 +66,10 @@ public final class HealthInspector {
     return describeMembers(id -> id == memberId, List.of());
   }
 
-  void updateMembership(Membership membership) {
-    nodes = membership.nodes();
+  void updateState(GroupState state, Roster roster) {
+    nodes = state.membership().nodes();
+    leaderId = roster.getLeader().id();
+    orderModule = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER).spec().name();
   }
 
   void recordSuspicions(Peer accuser, Status status) {
@@ -119,7 +129,36 @@ public final class HealthInspector {
         }
       }
     }
-    return new GroupHealth(getDelegate(self), members, listedSuspicions, maxSendWaitNanos);
+    return new GroupHealth(
+        getDelegate(self),
+        members,
+        listedSuspicions,
+        maxSendWaitNanos,
+        describeLatency(isSelected));
+  }
+
+  private GroupLatency describeLatency(LongPredicate isSelected) {
+    Map<Peer, Status> freshStatuses = statuses.getFreshStatuses();
+    Set<Peer> slowNodes = new HashSet<>(responseTimes.listSlowNodes());
+    List<LatencyAnalysis.NodeSample> samples = new ArrayList<>();
+    Set<Long> listedIds = new HashSet<>();
+    for (Node node : nodes) {
+      Peer peer = node.toPeer();
+      Status status = freshStatuses.get(peer);
+      samples.add(
+          new LatencyAnalysis.NodeSample(
+              node.id(),
+              peer.host(),
+              status == null ? Map.of() : status.latencies(),
+              liveness.getRoundTripNanos(peer),
+              responseTimes.getResponseNanos(peer),
+              slowNodes.contains(peer)));
+      if (node.listMemberIds().stream().anyMatch(isSelected::test)) {
+        listedIds.add(node.id());
+      }
+    }
+    return new LatencyAnalysis(samples)
+        .describeGroup(it -> listedIds.contains(it.nodeId()), leaderId, orderModule);
   }
 
   private MemberHealth describeMember(long memberId, Node node) {
