@@ -1,12 +1,12 @@
 package org.baton.core.state;
 
-import org.baton.core.timing.TimingConfig;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.timing.TimingConfig;
 
 /**
  * The one swap in progress.

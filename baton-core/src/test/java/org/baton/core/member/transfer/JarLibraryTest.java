@@ -1,8 +1,5 @@
 package org.baton.core.member.transfer;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.Function;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
@@ -32,6 +30,8 @@ import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JarLibraryTest {
   private final FakeNetwork network = new FakeNetwork(1);
@@ -238,7 +238,9 @@ class JarLibraryTest {
     members.reversed().subList(0, PreparationOrder.FAN_OUT).forEach(it -> it.member.crashed = true);
     startSwap();
 
-    assertThat(loadOnLiveMembers(spec)).hasSize(80 - PreparationOrder.FAN_OUT).containsOnly("loaded");
+    assertThat(loadOnLiveMembers(spec))
+        .hasSize(80 - PreparationOrder.FAN_OUT)
+        .containsOnly("loaded");
   }
 
   @Test
