@@ -18,6 +18,7 @@ import org.baton.cli.operator.ClusterCommand;
 import org.baton.cli.operator.CredentialsCommand;
 import org.baton.cli.operator.EvictCommand;
 import org.baton.cli.operator.HistoryCommand;
+import org.baton.cli.operator.LatencyCommand;
 import org.baton.cli.operator.MemberCommand;
 import org.baton.cli.operator.RollbackCommand;
 import org.baton.cli.operator.SendCommand;
@@ -60,6 +61,7 @@ public final class BatonCommand {
           SignJarsCommand.class,
           HistoryCommand.class,
           StatusCommand.class,
+          LatencyCommand.class,
           StackCommand.class,
           SendCommand.class,
           TailCommand.class,

@@ -18,6 +18,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +28,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.jar.JarFile;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +39,7 @@ import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.core.platform.ModuleLoader.Refused;
+import org.baton.core.stack.AbandonedThreadError;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.codec.Codec;
 import org.baton.transport.security.Role;
@@ -45,6 +49,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.Logger;
 
 class JarModuleLoaderTest {
@@ -283,6 +289,25 @@ class JarModuleLoaderTest {
     } finally {
       System.clearProperty(property);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "while (true) {}",
+        "int count = 0; do {} while (count == 0);",
+        "Object value = null; do {} while (value == null);",
+        "Object value = 1; do {} while (value != null);"
+      })
+  void endsAnAbandonedThreadInEachKindOfLoop(String loop) throws Exception {
+    Artifact jar = compileJar(directory, "public static void spin() { %s }".formatted(loop));
+    Method spin = load(jar).getClass().getMethod("spin");
+    var task = new FutureTask<>(() -> spin.invoke(null));
+
+    AbandonedThreads.abandonThread(Thread.ofPlatform().daemon().start(task));
+
+    assertThatThrownBy(() -> task.get(30, TimeUnit.SECONDS))
+        .hasRootCauseInstanceOf(AbandonedThreadError.class);
   }
 
   private ModuleFactory load(Artifact jar) throws Refused {
