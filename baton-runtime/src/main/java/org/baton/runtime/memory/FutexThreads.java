@@ -20,13 +20,13 @@ import org.baton.core.memory.NodeRegion;
 /**
  * This member's node thread, and its access to those of the others.
  *
- * <p>Each slot has a futex on which its thread waits. Each slot also has a robust futex with its thread's id, which the kernel clears when the thread
- * dies. That takes a millisecond, whereas a file lock is released only after the heap is unmapped.
+ * <p>Each slot has a futex on which its thread waits. Each slot also has a robust futex with its
+ * thread's id, which the kernel clears when the thread dies. That takes a millisecond, whereas a
+ * file lock is released only after the heap is unmapped.
  */
 final class FutexThreads {
   private static final int CACHE_LINE_BYTES = 64;
-  private static final int THREAD_IDS_OFFSET =
-      NodeRegion.MAX_SLOT_COUNT * CACHE_LINE_BYTES;
+  private static final int THREAD_IDS_OFFSET = NodeRegion.MAX_SLOT_COUNT * CACHE_LINE_BYTES;
   static final int BYTES = THREAD_IDS_OFFSET + NodeRegion.MAX_SLOT_COUNT * Integer.BYTES;
 
   private static final int FUTEX_TID_MASK = 0x3FFF_FFFF;
@@ -114,8 +114,7 @@ final class FutexThreads {
       deadlineFields
           .putLong(0, deadlineNanos / NANOS_PER_SECOND)
           .putLong(Long.BYTES, deadlineNanos % NANOS_PER_SECOND);
-      Linux.waitOnFutex(
-          address + getFutexOffset(slotIndex), wakeCount, ~0, deadline);
+      Linux.waitOnFutex(address + getFutexOffset(slotIndex), wakeCount, ~0, deadline);
     }
   }
 

@@ -245,10 +245,7 @@ public final class Follower {
     }
   }
 
-  /**
-   * Queues the next records of the stream. Returns false
-   * if this member has stopped reading.
-   */
+  /** Queues the next records of the stream. Returns false if this member has stopped reading. */
   public boolean fetchRecords() {
     synchronized (reader) {
       if (suspended || !reader.isOpen()) {

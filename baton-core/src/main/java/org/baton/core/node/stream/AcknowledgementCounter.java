@@ -1,6 +1,5 @@
 package org.baton.core.node.stream;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -14,13 +13,14 @@ import org.baton.core.timing.Backoff;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Timer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts this node's voters that are seen running after the node holds a slot. Only they vote for
  * it, so a decision shows that a majority of the members is alive (model/node-vote.pml).
  *
- * <p>A follower's node thread is nearly always waiting, which the kernel confirms without a wake-up.
- * Any other follower counts with its next heartbeat. See journal/decisions/one-wake-up.md.
+ * <p>A follower's node thread is nearly always waiting, which the kernel confirms without a
+ * wake-up. Any other follower counts with its next heartbeat. See journal/decisions/one-wake-up.md.
  */
 final class AcknowledgementCounter {
   private static final long MIN_RECOUNT_DELAY_NANOS = MILLISECONDS.toNanos(1);
