@@ -18,8 +18,10 @@ import org.baton.core.service.NodeStream;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.service.StreamRecord;
+import org.baton.core.service.SyncedSlots;
 import org.baton.core.service.VoterProgress;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.Command.Credit;
 import org.baton.core.state.GroupState;
@@ -99,6 +101,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     controller.setCrowding(local.platform().getCrowding());
     context.subscribe(Group.SERVICE, this);
     context.subscribe(SlotExchange.SERVICE, this);
+    context.subscribe(SyncedSlots.SERVICE, _ -> recordDurablePoint());
     context.provide(Flow.SERVICE, this);
   }
 
@@ -129,7 +132,8 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
 
   @Override
   public boolean isWaitingForArchives() {
-    return getLag(getDurableSlot(), clock.getNanos()).nanos() > credit.targetDelayNanos() / 2;
+    return getLag(archives.getDurablePoint().position().slotIndex(), clock.getNanos()).nanos()
+        > credit.targetDelayNanos() / 2;
   }
 
   @Override
@@ -163,8 +167,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
       controller.recordExecuted(firstIndex, orderedIndex, slot.estimateByteCount(), nowNanos);
       targetDelay.recordExecuted(slot.getSlotIndex(), controller.isUnloaded(), nowNanos);
     }
-    targetDelay.recordDurable(getDurableSlot(), nowNanos);
-    controller.recordDurable(archives.getDurablePoint().position().lastIndex(), nowNanos);
+    recordDurablePoint();
     for (Command command : slot.getCommands()) {
       if (command instanceof Credit newCredit) {
         publishGrant(new StreamRecord.Grant(newCredit, Map.of()));
@@ -270,8 +273,10 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
         : List.of();
   }
 
-  private long getDurableSlot() {
-    return archives.getDurablePoint().position().slotIndex();
+  private void recordDurablePoint() {
+    ArchivePosition position = archives.getDurablePoint().position();
+    targetDelay.recordDurable(position.slotIndex(), clock.getNanos());
+    controller.recordDurable(position.lastIndex(), clock.getNanos());
   }
 
   private boolean isLeader() {

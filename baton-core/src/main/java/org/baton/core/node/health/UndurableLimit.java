@@ -6,6 +6,7 @@ import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
 import org.baton.core.service.Status;
 import org.baton.core.service.Statuses;
+import org.baton.core.service.SyncedSlots;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
@@ -54,6 +55,7 @@ public final class UndurableLimit implements Group.Events {
     this.group = context.require(Group.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
+    context.subscribe(SyncedSlots.SERVICE, _ -> limitOrdering());
   }
 
   @Override
