@@ -6,3 +6,51 @@ One machine cannot answer these: it has no round trips, its packets are cheap, a
 
 1. Do the fixed log, skipping and the pace of two thirds carry the market open beside hosts that really lose CPU time?
 2. Which stage takes the time of 400 members on 40 machines, and are the machines busy or waiting?
+
+## Method
+
+40 virtual machines of eight cores, ten members each, a tunnelled network with round trips of 1.5 to 2 ms, TLS and seven archives. The load is FIX of 395 B from Zipf senders, which
+compressed 2.8 times. Speeds differ up to twofold between machines, and between minutes. Every figure is from a single run.
+
+The limit is a bare C program on the same machines, minutes apart, that orders, votes and syncs the same 42 MB/s through eight trees. It has no TLS, no compression and no followers.
+Stages are Baton's own [sampled traces](../../docs/monitoring.md), on the sender's clock. CPU time and waits for a CPU are from `schedstat`, and steal time from `/proc/stat`.
+
+## Before the short path (b97784f2)
+
+This set was much worse than the planned "a tenth lose half": the median machine lost 18% of its eight cores to the hypervisor, 11 lost over 28%, and the worst 50%.
+
+| | Steady, 300,000/s offered | Market open, up to 650,000/s | The limit, three runs |
+| --- | --- | --- | --- |
+| Delivered | **107,000/s** | 230,000 to 290,000/s from the burst on | The full 300,000/s |
+| Median host, p50 and p99 | 2,640 and 9,090 ms | 232 and 4,500 ms | 29 to 55, and 65 to 215 ms |
+| Invariants | All held | Host 27 had not drained 30 s after the end. No order, payload or view was wrong, and nobody was evicted | |
+
+| Steady run, ms | p50: half of the hosts | 90% | The last | p99: half | 90% | The last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Queueing, for credit | 2,570 | 3,126 | 3,958 | 8,976 | Over 10,000 | Over 10,000 |
+| Multicast | 16 | 28 | 37 | 80 | 106 | 164 |
+| Ordering | 16 | 22 | 28 | 66 | 77 | 126 |
+| Vote | 29 | 30 | 33 | 82 | 94 | 655 |
+| Sync, of which the disk took 5.6 | 54 | 56 | 58 | 120 | 137 | 148 |
+| Delivery | 3 | 6 | 9 | 20 | 41 | 111 |
+
+| The median machine's eight cores, steady run | Cores |
+| --- | --- |
+| Computing | 1.7: protocol 0.47, callbacks 0.34, followers' node threads 0.22, senders 0.17, compilers 0.14, and the kernel |
+| Sending | 0.19 in the tunnel, for 17 MB/s in 1,900 packets/s |
+| On disk | None. An archive's disk was busy for 3 to 14% of the time |
+| Stolen by the hypervisor | 1.7 |
+| Idle, while senders waited for credit | 4.4 |
+
+**The machines mostly waited,** so the coordination had to change:
+
+| Wait | Evidence |
+| --- | --- |
+| The window was too small for the path | The steady run began saturated, so the leader never measured the unloaded latency. Its target stayed at 187 ms, about one cycle of a credit, and the window shrank from 18 to 7 MB |
+| The window had a cap | In the open it stayed at 43 MB, a sixth of a node's log: 66,000 messages for each cycle of 240 ms |
+| The sync took two votes | 54 ms, for 5.6 ms of disk |
+| One slot was undecided at a time | About 50 slots a second, each waiting for a majority of noisy hosts |
+
+**The last hosts were slower machines.** The hosts with the worst p99 of multicast, ordering, the vote, the sync and delivery (27 and 31) lost 35 and 29% of their time. In the open, host 27 lost 60%, read its gap at 120,000/s, and fell 35 s behind.
+
+We had expected the slow-host work to carry this run, because `starved_open` passed on one machine. There, the healthy hosts' path takes 30 ms, far below the window's floor of 140.
