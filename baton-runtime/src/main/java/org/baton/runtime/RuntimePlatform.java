@@ -42,6 +42,12 @@ final class RuntimePlatform implements Platform {
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
   private static final ScopedValue<RuntimePlatform> DELIVERING = ScopedValue.newInstance();
 
+  /** A hand-off to a worker costs both threads about as much as decompressing this much. */
+  private static final int MIN_OFFLOADED_BYTES = Integer.getInteger("x.offload", 8 << 10);
+
+  /** More threads than this would compress faster than one protocol thread can order. */
+  private static final int MAX_CODEC_THREAD_COUNT = 4;
+
   /** bin/member-options sets the property. */
   private static final Crowding CROWDING =
       new Crowding(Integer.getInteger("baton.membersPerCore", 0));
@@ -55,6 +61,7 @@ final class RuntimePlatform implements Platform {
   private final ThreadPoolExecutor deliveryExecutor;
   private final ResultExecutor resultExecutor;
   private final ThreadPoolExecutor backgroundExecutor;
+  private final ThreadPoolExecutor codecExecutor;
   private final ThreadPriorities priorities = new ThreadPriorities();
 
   RuntimePlatform(
@@ -102,6 +109,17 @@ final class RuntimePlatform implements Platform {
             new SynchronousQueue<>(),
             createThreadBuilder("background", self).daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
+    int codecThreadCount =
+        Math.min(Runtime.getRuntime().availableProcessors(), MAX_CODEC_THREAD_COUNT);
+    codecExecutor =
+        new ThreadPoolExecutor(
+            codecThreadCount,
+            codecThreadCount,
+            0,
+            SECONDS,
+            new LinkedBlockingQueue<>(),
+            createThreadBuilder("codec", self).daemon().factory(),
+            (task, _) -> task.run());
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // A thread would inherit the priority of its creator.
@@ -186,6 +204,13 @@ final class RuntimePlatform implements Platform {
   }
 
   @Override
+  public Executor getCodecExecutor(int byteCount) {
+    return byteCount < MIN_OFFLOADED_BYTES || codecExecutor.getCorePoolSize() == 1
+        ? Runnable::run
+        : codecExecutor;
+  }
+
+  @Override
   public Executor getBackgroundExecutor() {
     return backgroundExecutor;
   }
@@ -219,6 +244,7 @@ final class RuntimePlatform implements Platform {
   public void shutDown() {
     protocolLoop.stop();
     backgroundExecutor.shutdown();
+    codecExecutor.shutdown();
     resultExecutor.stopIdleThreads();
     nodeDirectory.close();
     network.close();

@@ -226,8 +226,13 @@ public final class Block {
    * the compressed block if there is one, and the size of the former.
    */
   public void writeShared(ByteBuffer target) {
+    writeShared(target, this);
+  }
+
+  /** {@code source} is any form of this block. */
+  void writeShared(ByteBuffer target, Block source) {
     ByteBuffer uncompressed = target.slice(0, getUncompressedByteCount());
-    writeUncompressed(uncompressed);
+    source.writeUncompressed(uncompressed);
     if (isCompressed()) {
       target.put(uncompressed.limit(), view, 0, getByteCount());
     }
@@ -235,6 +240,10 @@ public final class Block {
   }
 
   private void writeUncompressed(ByteBuffer target) {
+    if (!isCompressed()) {
+      target.put(0, view, 0, getByteCount());
+      return;
+    }
     target
         .put(0, view, 0, getMessagesOffset())
         .putInt(COMPRESSION_OFFSET, Compression.NONE.ordinal());

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import org.baton.api.Compression;
 
-/** Compresses blocks while that pays, and otherwise tries only a few of them. */
+/** Compresses blocks while that pays, and otherwise tries only a few of them. Thread-safe. */
 public final class CompressionPolicy {
   /** A smaller block fits one packet anyway. */
   private static final int MIN_BLOCK_BYTES = 1400;
@@ -34,26 +34,37 @@ public final class CompressionPolicy {
         .sliceBytes();
   }
 
+  /** Like {@link #compressIfSmaller}, but the result keeps {@code block} as its source. */
+  public PackedBlock packBlock(Block block) {
+    block.retain();
+    return new PackedBlock(compressIfSmaller(block), block);
+  }
+
   /** Returns {@code block}, or releases it and returns its compressed form. */
   public Block compressIfSmaller(Block block) {
     if (compression == Compression.NONE
         || block.isCompressed()
-        || block.getByteCount() < MIN_BLOCK_BYTES) {
-      return block;
-    }
-    if (blocksToSkip > 0) {
-      blocksToSkip--;
+        || block.getByteCount() < MIN_BLOCK_BYTES
+        || trySkipBlock()) {
       return block;
     }
     Block compressed = block.compress(compression, allocator);
-    if (compressed.getByteCount() > MAX_SIZE_FRACTION * block.getByteCount()) {
-      backoffBlocks = Math.min(2 * backoffBlocks + 1, MAX_SKIPPED_BLOCKS);
-      blocksToSkip = backoffBlocks;
-      compressed.release();
-      return block;
+    boolean isSmaller = compressed.getByteCount() <= MAX_SIZE_FRACTION * block.getByteCount();
+    recordAttempt(isSmaller);
+    (isSmaller ? block : compressed).release();
+    return isSmaller ? compressed : block;
+  }
+
+  private synchronized boolean trySkipBlock() {
+    if (blocksToSkip == 0) {
+      return false;
     }
-    backoffBlocks = 0;
-    block.release();
-    return compressed;
+    blocksToSkip--;
+    return true;
+  }
+
+  private synchronized void recordAttempt(boolean isSmaller) {
+    backoffBlocks = isSmaller ? 0 : Math.min(2 * backoffBlocks + 1, MAX_SKIPPED_BLOCKS);
+    blocksToSkip = backoffBlocks;
   }
 }

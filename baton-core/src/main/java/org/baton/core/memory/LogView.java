@@ -76,7 +76,7 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
 
   /** Ends the validity of every buffer that this view returned. Thread-safe and idempotent. */
   @Override
-  public final void close() {
+  public void close() {
     synchronized (memory) {
       if (isOpen()) {
         start = Pin.UNUSED;
@@ -144,7 +144,7 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
     end = position;
   }
 
-  private long getAddress(long position) {
+  final long getAddress(long position) {
     if (position < start || position >= end) {
       throw new IllegalArgumentException(
           "position " + position + " is outside the pinned range from " + start + " to " + end);

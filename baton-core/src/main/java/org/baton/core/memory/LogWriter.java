@@ -1,5 +1,10 @@
 package org.baton.core.memory;
 
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -19,7 +24,16 @@ public final class LogWriter extends LogView {
 
   private static final long NO_ADDRESS = -1;
 
+  private record Fill(long position, CompletableFuture<?> completion) {}
+
   private final ChunkAllocator allocator;
+
+  /** In the order of their positions. The pin starts at the first that may still be running. */
+  private final ArrayDeque<Fill> fills = new ArrayDeque<>();
+
+  /** A running fill shares this lock, so the pin outlives it. */
+  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+
   private Head head;
   private long nextStart;
   private long nextCheckpoint;
@@ -79,6 +93,42 @@ public final class LogWriter extends LogView {
   }
 
   /**
+   * Writes the body of the last record, which starts at {@code position}, on {@code executor}.
+   * Commits publish the record meanwhile, so a later record must tell readers that it is complete.
+   * The record stays pinned until then, even if this writer is deposed. After {@link #close},
+   * {@code body} is not called.
+   */
+  public CompletableFuture<?> fillAsync(
+      long position, Consumer<ByteBuffer> body, Executor executor) {
+    long address = getAddress(position);
+    long header = region.readHeader(address);
+    Runnable task =
+        () -> {
+          closeLock.readLock().lock();
+          try {
+            if (isOpen()) {
+              region.writeEntry(address, header, (int) header, body);
+            }
+          } finally {
+            closeLock.readLock().unlock();
+          }
+        };
+    fills.add(new Fill(position, CompletableFuture.runAsync(task, executor)));
+    return fills.getLast().completion();
+  }
+
+  /** Waits for the running calls of {@link #fillAsync}, and cancels the others. */
+  @Override
+  public void close() {
+    closeLock.writeLock().lock();
+    try {
+      super.close();
+    } finally {
+      closeLock.writeLock().unlock();
+    }
+  }
+
+  /**
    * Fills the last chunk of a short log with a record of {@code type}. Chunks are freed by
    * position, so those that a takeover left nearly empty stay occupied until a chunk's worth of
    * records follows.
@@ -133,7 +183,10 @@ public final class LogWriter extends LogView {
     } else if (isDeposed()) {
       return false;
     }
-    advanceStart(getEnd());
+    while (!fills.isEmpty() && fills.element().completion().isDone()) {
+      fills.remove();
+    }
+    advanceStart(fills.isEmpty() ? getEnd() : fills.element().position());
     return true;
   }
 

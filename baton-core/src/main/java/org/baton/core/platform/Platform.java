@@ -77,6 +77,15 @@ public interface Platform {
     return ThreadRole.OTHER;
   }
 
+  /**
+   * Returns the executor for a task that compresses, decompresses or copies {@code byteCount}
+   * bytes, and never blocks. It runs the task on a worker, in any order, or on the calling thread
+   * if that costs less than the hand-off. It keeps running tasks after {@link #shutDown}.
+   */
+  default Executor getCodecExecutor(int byteCount) {
+    return Runnable::run;
+  }
+
   /** Runs blocking work, such as disk access and class loading, in any order. */
   Executor getBackgroundExecutor();
 

@@ -33,6 +33,7 @@ final class HostedProcess implements ProcessCosts {
   private final Cpu.Worker protocolThread;
   private final Cpu.Worker deliveryThread;
   private final Cpu.Worker handshakeThread;
+  private final Cpu.Worker codecThread;
   private final Map<Endpoint, Connection> connections = new HashMap<>();
   private long garbageBytes;
   private long chargedDiskBytes;
@@ -47,6 +48,7 @@ final class HostedProcess implements ProcessCosts {
     protocolThread = host.cpu.createWorker();
     deliveryThread = host.cpu.createWorker();
     handshakeThread = host.cpu.createWorker();
+    codecThread = host.cpu.createWorker();
     chargedDiskBytes = process.countWrittenBytes();
   }
 
@@ -72,6 +74,12 @@ final class HostedProcess implements ProcessCosts {
     return workNanos == 0
         ? startNanos
         : addGarbage(writtenBytes, protocolThread.chargeWork(workNanos, startNanos));
+  }
+
+  @Override
+  public long chargeCodecTask(int byteCount, long startNanos) {
+    long workNanos = Math.round(model.memory().writtenByteNanos() * byteCount);
+    return workNanos == 0 ? startNanos : codecThread.chargeWork(workNanos, startNanos);
   }
 
   @Override

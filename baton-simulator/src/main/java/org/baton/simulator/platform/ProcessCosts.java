@@ -25,6 +25,11 @@ public interface ProcessCosts {
     return startNanos;
   }
 
+  /** A worker compresses or decompresses {@code byteCount} bytes. */
+  default long chargeCodecTask(int byteCount, long startNanos) {
+    return startNanos;
+  }
+
   /** Returns the first time from {@code startNanos} at which the host runs. */
   default long findRunnableNanos(long startNanos) {
     return startNanos;

@@ -44,6 +44,9 @@ public final class SimulatedProcess implements Platform, Network {
   /** What the real transport reads from one connection in one turn. */
   private static final long MAX_BULK_BYTES_PER_TURN = 256 << 10;
 
+  /** As in the runtime. */
+  private static final int MIN_OFFLOADED_BYTES = 8 << 10;
+
   private static final long NEVER = Long.MAX_VALUE;
   private static final byte[] NO_BODY = {};
 
@@ -65,6 +68,7 @@ public final class SimulatedProcess implements Platform, Network {
   private final SerialExecutor resultThread;
   private final SerialExecutor backgroundThread;
 
+  private final SerialExecutor codecThread;
   private final SerialExecutor nodeThread;
   private final List<NodeMemory> nodeMemories = new ArrayList<>();
   private @Nullable StackMember member;
@@ -111,6 +115,7 @@ public final class SimulatedProcess implements Platform, Network {
             events,
             () -> addStarvation(random.nextLong(world.getMaxTaskDelayNanos() + maxStallNanos)),
             this::runTask);
+    codecThread = new SerialExecutor(events, () -> addStarvation(drawTaskDelayNanos()), this::runTask);
     backgroundThread = new SerialExecutor(events, () -> 0, this::runTask);
   }
 
@@ -132,13 +137,13 @@ public final class SimulatedProcess implements Platform, Network {
   /** Stops all threads until a matching {@link #resume}. Frames queue up meanwhile. */
   public void pause() {
     pauseCount++;
-    List.of(deliveryThread, resultThread, backgroundThread, nodeThread)
+    List.of(deliveryThread, resultThread, backgroundThread, nodeThread, codecThread)
         .forEach(SerialExecutor::suspend);
   }
 
   public void resume() {
     pauseCount--;
-    List.of(deliveryThread, resultThread, backgroundThread, nodeThread)
+    List.of(deliveryThread, resultThread, backgroundThread, nodeThread, codecThread)
         .forEach(SerialExecutor::resume);
     wakeAfter(drawTaskDelayNanos());
   }
@@ -490,6 +495,18 @@ public final class SimulatedProcess implements Platform, Network {
   @Override
   public Executor getResultExecutor() {
     return resultThread;
+  }
+
+  /** Without costs, every other process hands off even the smallest task. */
+  @Override
+  public Executor getCodecExecutor(int byteCount) {
+    if (byteCount < MIN_OFFLOADED_BYTES && (world.hasCosts() || (clockOriginNanos & 4) == 0)) {
+      return Runnable::run;
+    }
+    return task -> {
+      long endNanos = costs.chargeCodecTask(byteCount, getThreadNanos());
+      events.scheduleAt(endNanos, () -> codecThread.execute(task));
+    };
   }
 
   @Override

@@ -1,5 +1,9 @@
 package org.baton.core.node.block;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+import org.baton.core.block.PackedBlock;
 import java.util.List;
 import org.baton.core.block.Block;
 
@@ -11,6 +15,17 @@ public interface BlockLog {
   /** For a store whose blocks no other member reads. */
   BlockLog NONE = new BlockLog() {};
 
+  /** Starts to write a block that has arrived, unless much of the log is unordered already. */
+  default void prefetchBlock(Block block, Executor executor) {}
+
+  /**
+   * Starts to write those of {@code blocks} that are not in the log, if it has ample space. Once
+   * the result is done, {@link #tryAddBlocks} has no byte to write.
+   */
+  default CompletableFuture<?> prepareBlocks(List<Block> blocks, IntFunction<Executor> executors) {
+    return CompletableFuture.allOf();
+  }
+
   /** Called before the node votes for, or executes, the first slot that names {@code blocks}. */
   default boolean tryAddBlocks(List<Block> blocks) {
     return true;
@@ -20,7 +35,7 @@ public interface BlockLog {
    * Called before a block of the node's own lane is sent. {@code unorderedBytes} is the shared size
    * of the lane's earlier blocks that are not ordered yet.
    */
-  default boolean tryAddOwnBlock(Block block, long unorderedBytes) {
+  default boolean tryAddOwnBlock(PackedBlock packed, long unorderedBytes) {
     return true;
   }
 }

@@ -2,6 +2,8 @@ package org.baton.core.node.block;
 
 import static java.util.Objects.requireNonNull;
 
+import org.baton.core.block.PackedBlock;
+import java.util.concurrent.CompletableFuture;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.collection.LongObjectHashMap;
@@ -71,7 +73,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final Lanes.Events events;
   private final BulkChannel<BlockFrame> channel;
   private final LaneWriter writer;
+  private final CodecWorkers workers;
   private final CompressionPolicy runCompression;
+  private final PackingQueue outgoingRuns;
   private final LaneAnnouncer announcer;
   private final BlockRepair repair;
   private final RepairTail tail;
@@ -87,6 +91,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   private final ArrayDeque<StableBlock> stableBlocks = new ArrayDeque<>();
   private BlockLog blockLog = BlockLog.NONE;
+  private CompletableFuture<?> awaitedFills = CompletableFuture.allOf();
 
   /** On the leader, the writers that are leaves. No slot may wait for the route of their blocks. */
   private Set<Long> adoptedWriterIds = Set.of();
@@ -112,7 +117,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     this.multicast = context.require(ReliableMulticast.SERVICE);
     this.events = context.getNotifier(Lanes.SERVICE);
     this.channel = new BulkChannel<>(context, ChannelIds.BLOCKS, BlockFrame.class, this::onFrame);
-    this.writer = new LaneWriter(context, local, this::tryWriteBlock);
+    this.workers = new CodecWorkers(local.platform(), isLive);
+    this.writer = new LaneWriter(context, local, workers, this::tryWriteBlock);
+    this.outgoingRuns = new PackingQueue(context, workers, this::sendPackedRuns);
     this.runCompression = new CompressionPolicy(local.config().compression(), allocator);
     var announcements =
         new Channel<>(
@@ -155,11 +162,14 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     Block wrapped = Block.wrap(self.id(), runs, batch.getTimestampMicros(), allocator);
     if (writerPeer.equals(self)) {
       writer.append(wrapped);
+    } else if (isLeaf || wrapped.getByteCount() >= MIN_COMPRESSED_RUN_BYTES) {
+      outgoingRuns.addTask(
+          wrapped.getByteCount(),
+          () -> runCompression.packBlock(wrapped),
+          packed -> sendRuns(writerPeer, packed.block()));
     } else {
-      boolean isUplinkBusy = isLeaf || wrapped.getByteCount() >= MIN_COMPRESSED_RUN_BYTES;
-      Block sent = isUplinkBusy ? runCompression.compressIfSmaller(wrapped) : wrapped;
-      channel.send(List.of(writerPeer), new BlockFrame.Append(), sent.getBytes());
-      sent.release();
+      sendRuns(writerPeer, wrapped);
+      wrapped.release();
     }
   }
 
@@ -303,6 +313,14 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       if (last.writerId() != self.id()) {
         requireNonNull(lanes.get(last.writerId())).collectUnloggedBlocks(last.sequence(), blocks);
       }
+    }
+    CompletableFuture<?> fills = blockLog.prepareBlocks(blocks, workers::getExecutor);
+    if (!fills.isDone()) {
+      if (awaitedFills.isDone()) {
+        awaitedFills = fills;
+        workers.fireWhenDone(fills, retryTimer);
+      }
+      return false;
     }
     if (!blockLog.tryAddBlocks(blocks)) {
       retryTimer.scheduleIfIdle(RETRY_INTERVAL_NANOS);
@@ -453,6 +471,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   /** Frees every block. The store must receive no further calls. */
   public void close() {
     writer.close();
+    outgoingRuns.close();
     releaseStableBlocks(Long.MAX_VALUE);
     tail.restartAt(0);
     List.copyOf(lanes.values()).forEach(lane -> closeLane(lane, 0));
@@ -572,18 +591,29 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     channel.send(destinations, header, entry.block.getBytes());
   }
 
+  /** Returns true. */
+  private boolean sendRuns(Peer writerPeer, Block runs) {
+    channel.send(List.of(writerPeer), new BlockFrame.Append(), runs.getBytes());
+    return true;
+  }
+
+  private void sendPackedRuns() {
+    outgoingRuns.passResults();
+  }
+
   private void retryRefusedBlocks() {
     events.onBlocksHeld();
     writer.writeWaitingBlocks();
   }
 
   /** A successor must not give the sequence of a block that was sent to another one. */
-  private boolean tryWriteBlock(Block block) {
-    if (!blockLog.tryAddOwnBlock(block, unorderedOwnBytes)) {
+  private boolean tryWriteBlock(PackedBlock packed) {
+    if (!blockLog.tryAddOwnBlock(packed, unorderedOwnBytes)) {
       retryTimer.scheduleIfIdle(RETRY_INTERVAL_NANOS);
       return false;
     }
-    onWritten(block);
+    packed.block().retain();
+    onWritten(packed.block());
     return true;
   }
 
@@ -597,6 +627,10 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private Lane.Entry storeFrame(Lane lane, ByteBuf body) {
     Lane.Entry entry = store(lane, Block.parse(body));
     receivedCount++;
+    Block block = entry.block;
+    if (block.getId().sequence() <= lane.getHeldPosition()) {
+      blockLog.prefetchBlock(block, workers.getExecutor(block.getUncompressedByteCount()));
+    }
     return entry;
   }
 

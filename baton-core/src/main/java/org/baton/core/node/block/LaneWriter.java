@@ -1,7 +1,7 @@
 package org.baton.core.node.block;
 
+import org.baton.core.block.PackedBlock;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -26,25 +26,25 @@ final class LaneWriter {
   private final ByteBufAllocator allocator;
   private final Clock clock;
   private final Timer timer;
-  private final Predicate<Block> output;
+  private final Predicate<PackedBlock> output;
   private final CompressionPolicy compression;
   private final Counters.Counter uncompressedBytes;
   private final Counters.Counter writtenBytes;
   private final BatchPacer pacer = new BatchPacer();
   private final List<Block> pendingRuns = new ArrayList<>();
-  private final ArrayDeque<Block> waitingBlocks = new ArrayDeque<>();
-  private int waitingBytes;
+  private final PackingQueue waitingBlocks;
   private int pendingBytes;
   private long writtenPosition;
   private boolean open;
 
-  /** {@code output} takes each block, or returns false if the block must wait. */
-  LaneWriter(ModuleContext context, LocalMember local, Predicate<Block> output) {
+  /** {@code output} retains each block, or returns false if the block must wait. */
+  LaneWriter(ModuleContext context, LocalMember local, CodecWorkers workers, Predicate<PackedBlock> output) {
     this.selfId = local.self().id();
     this.allocator = local.platform().getNetwork().getAllocator();
     this.clock = context.require(Clock.SERVICE);
     this.timer = new Timer(context, this::writePendingRuns);
     this.output = output;
+    this.waitingBlocks = new PackingQueue(context, workers, this::writeWaitingBlocks);
     this.compression = new CompressionPolicy(local.config().compression(), allocator);
     this.uncompressedBytes = local.counters().register("block_bytes_uncompressed");
     this.writtenBytes = local.counters().register("block_bytes_written");
@@ -63,7 +63,7 @@ final class LaneWriter {
     if (open) {
       writePendingRuns();
     }
-    return writtenPosition + waitingBlocks.size();
+    return writtenPosition + waitingBlocks.getBlockCount();
   }
 
   /** A predecessor has written the blocks up to {@code position}. */
@@ -85,13 +85,18 @@ final class LaneWriter {
       return;
     }
     if (run.isCompressed()) {
-      writeCompressedRun(run);
+      // A run that its sender has compressed becomes a block by itself, so it is compressed once.
+      writePendingRuns();
+      packBlock(run.getUncompressedByteCount(), List.of(run));
       return;
     }
     pendingRuns.add(run);
     pendingBytes += run.getByteCount();
     if (open && pendingBytes >= TARGET_BLOCK_BYTES) {
       writePendingRuns();
+    } else if (open && run.getId().writerId() == selfId) {
+      // The outbox has paced this run already.
+      timer.schedule(0);
     } else if (open) {
       timer.scheduleIfIdle(pacer.getDelayNanos(clock.getNanos()));
     }
@@ -99,55 +104,63 @@ final class LaneWriter {
 
   /** Offers the blocks to the output that it has refused. */
   void writeWaitingBlocks() {
-    while (!waitingBlocks.isEmpty() && output.test(waitingBlocks.element())) {
-      waitingBytes -= waitingBlocks.remove().getByteCount();
-      writtenPosition++;
-    }
+    waitingBlocks.passResults();
   }
 
   /** Releases the runs and blocks that are not written. */
   void close() {
-    discardPendingRuns();
-    waitingBlocks.forEach(Block::release);
-    waitingBlocks.clear();
+    takePendingRuns().forEach(Block::release);
+    waitingBlocks.close();
   }
 
   private BlockId createNextId() {
-    return new BlockId(selfId, writtenPosition + waitingBlocks.size() + 1);
+    return new BlockId(selfId, writtenPosition + waitingBlocks.getBlockCount() + 1);
   }
 
-  private void discardPendingRuns() {
+  private List<Block> takePendingRuns() {
+    List<Block> runs = List.copyOf(pendingRuns);
     timer.cancel();
-    pendingRuns.forEach(Block::release);
     pendingRuns.clear();
     pendingBytes = 0;
-  }
-
-  /** A run that its sender has compressed becomes a block by itself, so it is compressed once. */
-  private void writeCompressedRun(Block run) {
-    writePendingRuns();
-    writeBlock(run.copyWithId(createNextId(), allocator));
-    run.release();
+    return runs;
   }
 
   private void writePendingRuns() {
     if (!pendingRuns.isEmpty()) {
-      Block merged = Block.merge(createNextId(), pendingRuns, allocator);
-      discardPendingRuns();
       pacer.recordBatch(clock.getNanos());
-      writeBlock(compression.compressIfSmaller(merged));
+      packBlock(pendingBytes, takePendingRuns());
     }
   }
 
-  private void writeBlock(Block block) {
-    uncompressedBytes.add(block.getUncompressedByteCount());
-    writtenBytes.add(block.getByteCount());
-    if (waitingBytes >= MAX_WAITING_BYTES) {
-      block.release();
+  private void packBlock(int byteCount, List<Block> runs) {
+    if (waitingBlocks.getByteCount() >= MAX_WAITING_BYTES) {
+      runs.forEach(Block::release);
       return;
     }
-    waitingBlocks.add(block);
-    waitingBytes += block.getByteCount();
-    writeWaitingBlocks();
+    BlockId id = createNextId();
+    waitingBlocks.addTask(byteCount, () -> packRuns(id, runs), this::tryWriteBlock);
+  }
+
+  /** Runs on a worker. */
+  private PackedBlock packRuns(BlockId id, List<Block> runs) {
+    try {
+      if (!runs.getFirst().isCompressed()) {
+        return compression.packBlock(Block.merge(id, runs, allocator));
+      }
+      Block block = runs.getFirst().copyWithId(id, allocator);
+      return new PackedBlock(block, block.decompress(allocator));
+    } finally {
+      runs.forEach(Block::release);
+    }
+  }
+
+  private boolean tryWriteBlock(PackedBlock packed) {
+    if (!output.test(packed)) {
+      return false;
+    }
+    writtenPosition++;
+    uncompressedBytes.add(packed.block().getUncompressedByteCount());
+    writtenBytes.add(packed.block().getByteCount());
+    return true;
   }
 }

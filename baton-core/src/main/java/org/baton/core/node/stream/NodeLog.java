@@ -2,6 +2,16 @@ package org.baton.core.node.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.Future;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.baton.core.block.PackedBlock;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +51,9 @@ public final class NodeLog implements BlockLog {
 
   /** Those of {@link #blockPositions} to which a future record of the stream can refer. */
   private final SequencedMap<BlockId, Long> unresolvedPositions = new LinkedHashMap<>();
+
+  /** Those of {@link #blockPositions} whose record is a {@link RecordTypes#PENDING_BLOCK}. */
+  private final Map<BlockId, CompletableFuture<?>> unconfirmedFills = new HashMap<>();
 
   private final ArrayDeque<BlockId> unloggedBlocks = new ArrayDeque<>();
   private boolean enabled;
@@ -120,26 +133,48 @@ public final class NodeLog implements BlockLog {
   }
 
   @Override
-  public boolean tryAddBlocks(List<Block> blocks) {
-    // A part of a slot's blocks would only keep the memory full.
-    long byteCount = 0;
-    for (Block block : blocks) {
-      byteCount += blockPositions.containsKey(block.getId()) ? 0 : block.getSharedByteCount();
+  public void prefetchBlock(Block block, Executor executor) {
+    int byteCount = block.getSharedByteCount();
+    if (writer.getEnd() + byteCount - getFloorPosition() <= space.getMaxUnorderedBytes()
+        && mayStartFills(byteCount)) {
+      startFill(block, executor);
     }
-    if ((!enabled || hasSpace(byteCount)) && blocks.stream().allMatch(this::tryAddBlock)) {
-      return true;
-    }
-    shortageCount.add(hasRefusedBlock || isShort ? 0 : 1);
-    hasRefusedBlock = true;
-    return false;
   }
 
   @Override
-  public boolean tryAddOwnBlock(Block block, long unorderedBytes) {
-    return (!enabled
-            || unorderedBytes == 0
-            || unorderedBytes + block.getSharedByteCount() <= space.getMaxUnorderedBytes())
-        && tryAddBlocks(List.of(block));
+  public CompletableFuture<?> prepareBlocks(List<Block> blocks, IntFunction<Executor> executors) {
+    if (mayStartFills(countMissingBytes(blocks))) {
+      blocks.forEach(it -> startFill(it, executors.apply(it.getUncompressedByteCount())));
+    }
+    List<CompletableFuture<?>> running = new ArrayList<>();
+    for (Block block : blocks) {
+      CompletableFuture<?> fill = unconfirmedFills.get(block.getId());
+      if (fill != null && !fill.isDone()) {
+        running.add(fill);
+      }
+    }
+    return CompletableFuture.allOf(running.toArray(CompletableFuture<?>[]::new));
+  }
+
+  @Override
+  public boolean tryAddBlocks(List<Block> blocks) {
+    confirmFills(blocks);
+    // A part of a slot's blocks would only keep the memory full.
+    return ((!enabled || hasSpace(countMissingBytes(blocks)))
+            && blocks.stream().allMatch(block -> tryAddBlock(block, block::writeShared)))
+        || refuseBlocks();
+  }
+
+  @Override
+  public boolean tryAddOwnBlock(PackedBlock packed, long unorderedBytes) {
+    int byteCount = packed.block().getSharedByteCount();
+    if (enabled
+        && unorderedBytes > 0
+        && unorderedBytes + byteCount > space.getMaxUnorderedBytes()) {
+      return false;
+    }
+    return ((!enabled || hasSpace(byteCount)) && tryAddBlock(packed.block(), packed::writeShared))
+        || refuseBlocks();
   }
 
   /**
@@ -155,7 +190,7 @@ public final class NodeLog implements BlockLog {
           block == null
               || (writer.getEnd() < maxEnd
                   && hasSpace(block.getSharedByteCount())
-                  && tryAppendBlock(block));
+                  && tryAppendBlock(block, RecordTypes.BLOCK, block::writeShared));
       if (enabled) {
         unloggedBlocks.remove();
       }
@@ -180,7 +215,7 @@ public final class NodeLog implements BlockLog {
   public void endStream(BlockStoreModule store) {
     while (!blockPositions.isEmpty()
         && store.findBlock(blockPositions.firstEntry().getKey()) == null) {
-      unresolvedPositions.remove(blockPositions.pollFirstEntry().getKey());
+      forgetBlock(blockPositions.firstEntry().getKey());
     }
     while (!unloggedBlocks.isEmpty() && store.findBlock(unloggedBlocks.element()) == null) {
       unloggedBlocks.remove();
@@ -205,8 +240,7 @@ public final class NodeLog implements BlockLog {
 
   /** Gives up the records of some blocks. The store adds those again before a slot needs them. */
   public void discardBlocks(Predicate<BlockId> filter) {
-    blockPositions.keySet().removeIf(filter);
-    unresolvedPositions.keySet().removeIf(filter);
+    blockPositions.keySet().stream().filter(filter).toList().forEach(this::forgetBlock);
   }
 
   /**
@@ -294,7 +328,8 @@ public final class NodeLog implements BlockLog {
   }
 
   long getBlockPosition(BlockId id) {
-    return requireNonNull(blockPositions.get(id), () -> id + " is not in the node's log");
+    Long position = unconfirmedFills.containsKey(id) ? null : blockPositions.get(id);
+    return requireNonNull(position, () -> id + " is not in the node's log");
   }
 
   private long getFirstPosition(SequencedMap<BlockId, Long> positions) {
@@ -328,12 +363,11 @@ public final class NodeLog implements BlockLog {
       BlockId id = positions.firstEntry().getKey();
       Block block = store.findBlock(id);
       boolean isResolved = !unresolvedPositions.containsKey(id);
-      if (block == null) {
-        blockPositions.remove(id);
-      } else if (!tryAppendBlock(block)) {
+      if (block == null || unconfirmedFills.containsKey(id)) {
+        forgetBlock(id);
+      } else if (!tryAppendBlock(block, RecordTypes.BLOCK, block::writeShared)) {
         return;
-      }
-      if (block == null || isResolved) {
+      } else if (isResolved) {
         unresolvedPositions.remove(id);
       }
     }
@@ -353,15 +387,68 @@ public final class NodeLog implements BlockLog {
         || byteCount <= measureSpace().getWritableBytes();
   }
 
-  private boolean tryAddBlock(Block block) {
-    return blockPositions.containsKey(block.getId())
-        || (enabled ? tryAppendBlock(block) : unloggedBlocks.add(block.getId()));
+  private long countMissingBytes(List<Block> blocks) {
+    long byteCount = 0;
+    for (Block block : blocks) {
+      byteCount += blockPositions.containsKey(block.getId()) ? 0 : block.getSharedByteCount();
+    }
+    return byteCount;
   }
 
-  private boolean tryAppendBlock(Block block) {
-    long position =
-        writer.tryAppend(
-            RecordTypes.BLOCK, block.getSharedByteCount(), Reserve.NONE, block::writeShared);
+  /** A short log would discard an unconfirmed block, perhaps each time that it was written. */
+  private boolean mayStartFills(long byteCount) {
+    return enabled && !isShort() && hasSpace(byteCount);
+  }
+
+  private void startFill(Block block, Executor executor) {
+    BlockId id = block.getId();
+    if (!blockPositions.containsKey(id)
+        && tryAppendBlock(block, RecordTypes.PENDING_BLOCK, _ -> {})) {
+      block.retain();
+      CompletableFuture<?> fill = writer.fillAsync(getBlockPosition(id), block::writeShared, executor);
+      var _ = fill.whenComplete((_, _) -> block.release());
+      unconfirmedFills.put(id, fill);
+    }
+  }
+
+  /** Gives up the records that are not complete, so their blocks count as missing. */
+  private void confirmFills(List<Block> blocks) {
+    ByteBuffer positions = ByteBuffer.allocate(blocks.size() * Long.BYTES);
+    for (Block block : blocks) {
+      CompletableFuture<?> fill = unconfirmedFills.remove(block.getId());
+      if (fill != null && fill.state() == Future.State.SUCCESS) {
+        positions.putLong(getBlockPosition(block.getId()));
+      } else if (fill != null) {
+        forgetBlock(block.getId());
+      }
+    }
+    if (positions.flip().hasRemaining()) {
+      writer.append(RecordTypes.BLOCKS_CONFIRMED, positions.limit(), body -> body.put(positions));
+    }
+  }
+
+  private void forgetBlock(BlockId id) {
+    blockPositions.remove(id);
+    unresolvedPositions.remove(id);
+    unconfirmedFills.remove(id);
+  }
+
+  /** Returns false. */
+  private boolean refuseBlocks() {
+    shortageCount.add(isShort() ? 0 : 1);
+    hasRefusedBlock = true;
+    return false;
+  }
+
+  private boolean tryAddBlock(Block block, Consumer<ByteBuffer> body) {
+    return blockPositions.containsKey(block.getId())
+        || (enabled
+            ? tryAppendBlock(block, RecordTypes.BLOCK, body)
+            : unloggedBlocks.add(block.getId()));
+  }
+
+  private boolean tryAppendBlock(Block block, int type, Consumer<ByteBuffer> body) {
+    long position = writer.tryAppend(type, block.getSharedByteCount(), Reserve.NONE, body);
     if (position != NodeMemory.NO_POSITION) {
       blockPositions.putLast(block.getId(), position);
       unresolvedPositions.putLast(block.getId(), position);

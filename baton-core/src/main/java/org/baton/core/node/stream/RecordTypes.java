@@ -27,6 +27,12 @@ public final class RecordTypes {
   public static final int STABLE_STATE = 20;
   public static final int STABLE_RESULTS = 21;
 
+  /** Becomes a {@link #BLOCK} once it is confirmed. Until then, a worker may be writing it. */
+  public static final int PENDING_BLOCK = 30;
+
+  /** The positions of the pending blocks that it confirms, with 8 bytes each. */
+  public static final int BLOCKS_CONFIRMED = 31;
+
   /** Has no content. It fills a chunk. */
   static final int PADDING = 8;
 

@@ -1,5 +1,7 @@
 package org.baton.core.node.takeover;
 
+import java.nio.ByteBuffer;
+import java.util.NavigableSet;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -143,17 +145,25 @@ public final class TakeoverLog {
    */
   public void restoreModules(Peer node, ByteBufAllocator allocator) {
     Map<Integer, Long> lastPositions = new HashMap<>();
-    SequencedMap<BlockId, Long> blockPositions = new LinkedHashMap<>();
+    NavigableSet<Long> blockRecords = new TreeSet<>();
     for (long position = writer.getState().checkpoint();
         position < writer.getEnd();
         position = writer.getNextPosition(position)) {
       int type = writer.getType(position);
       lastPositions.put(type, position);
       if (type == RecordTypes.BLOCK) {
-        blockPositions.putLast(Block.borrow(writer.read(position), allocator).getId(), position);
+        blockRecords.add(position);
+      } else if (type == RecordTypes.BLOCKS_CONFIRMED) {
+        for (ByteBuffer body = writer.read(position); body.hasRemaining(); ) {
+          blockRecords.add(body.getLong());
+        }
       } else if (type == RecordTypes.SLOT) {
         setSlotPosition(SLOT_CODEC.decode(SavedValue.readBytes(writer, position)), position);
       }
+    }
+    SequencedMap<BlockId, Long> blockPositions = new LinkedHashMap<>();
+    for (long position : blockRecords.tailSet(writer.getState().checkpoint())) {
+      blockPositions.putLast(Block.borrow(writer.read(position), allocator).getId(), position);
     }
     SavedReplica replica = savedReplica.load(lastPositions);
     SavedState state = savedState.load(lastPositions);
