@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.baton.api.ArchiveMember;
 import org.baton.api.Peer;
+import org.baton.core.latency.RunTrace;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.ArchivePosition;
@@ -92,6 +93,9 @@ public sealed interface StreamRecord {
 
   /** The preceding slot contains a {@link Command.MarkRecord}. */
   record MarkerRequested(long revision) implements Notice {}
+
+  /** A sampled run has become durable. Precedes the {@link Durable} that says so. */
+  record Traced(RunTrace trace) implements Notice {}
 
   /** The effect of a slot's commands. */
   sealed interface StateChange {

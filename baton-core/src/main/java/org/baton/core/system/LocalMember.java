@@ -4,6 +4,7 @@ import org.baton.api.Application;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.Snapshot;
+import org.baton.core.latency.MessageTracer;
 import org.baton.core.platform.Platform;
 import org.baton.core.stack.TurnBudget;
 
@@ -22,14 +23,24 @@ public record LocalMember(
     boolean hasState,
     Platform platform,
     Counters counters,
-    TurnBudget turnBudget) {
+    TurnBudget turnBudget,
+    MessageTracer tracer) {
   public LocalMember(
       Peer self, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
-    this(self, self, config, hasState, platform, counters, new TurnBudget(platform::nanoTime));
+    this(
+        self,
+        self,
+        config,
+        hasState,
+        platform,
+        counters,
+        new TurnBudget(platform::nanoTime),
+        new MessageTracer(self.id(), platform::nanoTime));
   }
 
   public LocalMember withSelf(Peer newSelf) {
-    return new LocalMember(newSelf, member, config, hasState, platform, counters, turnBudget);
+    return new LocalMember(
+        newSelf, member, config, hasState, platform, counters, turnBudget, tracer);
   }
 
   /** Runs on the delivery thread. */

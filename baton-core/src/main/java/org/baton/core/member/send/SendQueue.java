@@ -19,6 +19,7 @@ import org.baton.api.Refusal;
 import org.baton.api.SendResult;
 import org.baton.core.block.SealedRun;
 import org.baton.core.credit.SendCredit;
+import org.baton.core.latency.MessageTracer;
 import org.baton.core.platform.Platform.ThreadRole;
 import org.baton.core.service.SendPort;
 import org.baton.core.state.Command;
@@ -70,6 +71,7 @@ public final class SendQueue implements SendPort {
   private volatile long acceptedSequence;
   private volatile Runnable resultListener = () -> {};
   private @Nullable Runnable acceptanceListener;
+  private MessageTracer tracer;
   private boolean consumerIdle = true;
   private boolean isWaitingForCredit;
   private boolean opened;
@@ -93,6 +95,11 @@ public final class SendQueue implements SendPort {
     this.resultExecutor = resultExecutor;
     this.threadRole = threadRole;
     this.wakeConsumer = wakeConsumer;
+    this.tracer = new MessageTracer(senderId, clock);
+  }
+
+  public synchronized void setTracer(MessageTracer memberTracer) {
+    tracer = memberTracer;
   }
 
   /** See {@link CallbackWaits#watchCallbacks}. */
@@ -144,6 +151,7 @@ public final class SendQueue implements SendPort {
       PendingResult result =
           future == null ? null : new PendingResult(new MessageId(senderId, sequence), future);
       runs.prepareAppend(length);
+      tracer.recordSend(sequence);
       try {
         runs.appendMessage(payload);
         credit.recordQueued(SealedRun.LENGTH_BYTES + length);
@@ -267,6 +275,7 @@ public final class SendQueue implements SendPort {
       consumerIdle = takenSequence == lastSequence;
       isWaitingForCredit = !consumerIdle;
     } else {
+      run.setSampled(tracer.hasSampleIn(run.getFirstSequence(), run.getLastSequence()));
       callbackWaits.recordRun(run);
       takenSequence = run.getLastSequence();
       credit.recordSent(run, clock.getAsLong());

@@ -22,6 +22,7 @@ import org.baton.core.block.CompressionPolicy;
 import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
 import org.baton.core.node.repair.BlockRepair;
+import org.baton.core.platform.Platform;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.Leaves;
 import org.baton.core.system.BulkChannel;
@@ -69,6 +70,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final Peer self;
   private final ByteBufAllocator allocator;
   private final Clock clock;
+  private final Platform platform;
   private final ReliableMulticast multicast;
   private final Lanes.Events events;
   private final BulkChannel<BlockFrame> channel;
@@ -112,6 +114,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public BlockStoreModule(ModuleContext context, LocalMember local, boolean isLive) {
     this.context = context;
     this.self = local.self();
+    this.platform = local.platform();
     this.allocator = local.platform().getNetwork().getAllocator();
     this.clock = context.require(Clock.SERVICE);
     this.multicast = context.require(ReliableMulticast.SERVICE);
@@ -366,6 +369,12 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       throw new IllegalStateException(id + " is not held");
     }
     return entry.block;
+  }
+
+  @Override
+  public long getArrivalNanos(BlockId id) {
+    Lane.Entry entry = findEntry(id);
+    return entry == null ? 0 : entry.arrivalNanos;
   }
 
   @Override
@@ -636,6 +645,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   private Lane.Entry store(Lane lane, Block block) {
     Lane.Entry entry = new Lane.Entry(block, clock.getNanos());
+    entry.arrivalNanos = platform.nanoTime();
     repair.recordStored(block.getByteCount());
     storedBytes += block.getByteCount();
     retainedBytes += block.getByteCount();
