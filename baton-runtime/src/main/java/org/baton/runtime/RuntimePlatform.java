@@ -43,7 +43,7 @@ final class RuntimePlatform implements Platform {
   private static final ScopedValue<RuntimePlatform> DELIVERING = ScopedValue.newInstance();
 
   /** A hand-off to a worker costs both threads about as much as decompressing this much. */
-  private static final int MIN_OFFLOADED_BYTES = Integer.getInteger("x.offload", 8 << 10);
+  private static final int MIN_OFFLOADED_BYTES = 8 << 10;
 
   /** More threads than this would compress faster than one protocol thread can order. */
   private static final int MAX_CODEC_THREAD_COUNT = 4;

@@ -74,7 +74,9 @@ final class RoutedMulticast implements ProtocolModule, ReliableMulticast {
   public void multicast(Run run) {
     run.getOverdueWriter()
         .ifPresent(writer -> writerSelector.avoidWriter(writer, clock.getNanos()));
-    store.append(run, writerSelector.selectWriter(run.getByteCount(), clock.getNanos()));
+    store.append(
+        run,
+        writerSelector.selectWriter(run.getByteCount(), store.hasLaneBacklog(), clock.getNanos()));
   }
 
   @Override

@@ -1,7 +1,9 @@
 package org.baton.protocols.multicast;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +14,7 @@ import org.baton.spi.Roster;
 /**
  * Spreads one member's runs over the writers. A quiet member uses only its preferred writer, which
  * keeps its runs in order. A busy one loads all writers equally, so that no lane saturates early.
+ * In a small group, a writer saves that hop for as long as its own lane has no backlog.
  */
 final class WriterSelector {
   /** What all members of a fully connected group together send to their preferred writers. */
@@ -22,6 +25,12 @@ final class WriterSelector {
 
   /** In a larger group each further writer costs a link, so a member fills one after the other. */
   private static final double BYTES_PER_SECOND_PER_LINK = 2.6e6;
+
+  /** Up to this size no route has a relay, so an uneven lane loads only its own writer. */
+  private static final int MAX_OWN_LANE_NODE_COUNT = 8;
+
+  /** A lane whose uplink is too slow builds up a backlog again after this time. */
+  private static final long BALANCING_NANOS = MILLISECONDS.toNanos(250);
 
   private static final double BURST_SECONDS = 0.05;
 
@@ -42,7 +51,9 @@ final class WriterSelector {
   private final List<Bucket> buckets;
   private final double bytesPerSecond;
   private final int preferredCount;
+  private final @Nullable Bucket ownBucket;
   private long lastLeakNanos;
+  private long balancingEndNanos;
 
   WriterSelector(Roster roster, List<Peer> writers) {
     this(roster, writers, computeBytesPerSecond(roster));
@@ -52,6 +63,10 @@ final class WriterSelector {
     this.buckets = new ArrayList<>(writers.stream().map(Bucket::new).toList());
     Collections.rotate(buckets, -getPreferredIndex(roster, writers, roster.getSelf()));
     this.bytesPerSecond = bytesPerSecond;
+    this.ownBucket =
+        roster.getMembers().size() <= MAX_OWN_LANE_NODE_COUNT && writers.contains(roster.getSelf())
+            ? buckets.getFirst()
+            : null;
     this.preferredCount = roster.isFullyConnected() ? 1 : writers.size();
   }
 
@@ -94,7 +109,13 @@ final class WriterSelector {
     }
   }
 
-  Peer selectWriter(int byteCount, long nowNanos) {
+  Peer selectWriter(int byteCount, boolean hasOwnBacklog, long nowNanos) {
+    if (hasOwnBacklog) {
+      balancingEndNanos = nowNanos + BALANCING_NANOS;
+    }
+    if (ownBucket != null && nowNanos >= Math.max(balancingEndNanos, ownBucket.avoidanceEndNanos)) {
+      return ownBucket.writer;
+    }
     double leakedBytes = bytesPerSecond * (nowNanos - lastLeakNanos) / SECONDS.toNanos(1);
     lastLeakNanos = nowNanos;
     for (Bucket bucket : buckets) {

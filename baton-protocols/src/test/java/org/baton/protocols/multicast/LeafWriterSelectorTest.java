@@ -35,7 +35,7 @@ class LeafWriterSelectorTest {
     Map<Peer, Integer> runCounts = new HashMap<>();
     for (int millis = 0; millis < 1000; millis++) {
       runCounts.merge(
-          selector.selectWriter(runBytes, MILLISECONDS.toNanos(millis)), 1, Integer::sum);
+          selector.selectWriter(runBytes, false, MILLISECONDS.toNanos(millis)), 1, Integer::sum);
     }
     return runCounts;
   }

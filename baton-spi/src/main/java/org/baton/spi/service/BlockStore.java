@@ -46,6 +46,12 @@ public interface BlockStore {
   /** Tells whether this member has received the block. */
   boolean contains(BlockId block);
 
+  /**
+   * Tells whether the blocks of this member's own lane are queueing, for its uplink, its
+   * compression or their slot.
+   */
+  boolean hasLaneBacklog();
+
   /** The replies. */
   interface Relay {
     void onBlock(BlockId block, int route, Peer source);

@@ -1,6 +1,7 @@
 package org.baton.core.node.block;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import org.baton.core.block.PackedBlock;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,12 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   /** A smaller run compresses better, and costs fewer frames, in a block with others. */
   private static final int MIN_COMPRESSED_RUN_BYTES = SealedRun.MAX_BYTES / 2;
+
+  /** Longer than a collection, or than the ordering of a block in one zone. */
+  private static final long MIN_BACKLOG_NANOS = MILLISECONDS.toNanos(10);
+
+  /** A burst shows in the bytes before its first block is late. */
+  private static final long MIN_BACKLOG_BYTES = 2 << 20;
 
   /** Other processes free the node's log without a notification. */
   private static final long RETRY_INTERVAL_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos();
@@ -222,6 +229,13 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public boolean contains(BlockId id) {
     Lane lane = lanes.get(id.writerId());
     return lane != null && !lane.isMissing(id.sequence());
+  }
+
+  @Override
+  public boolean hasLaneBacklog() {
+    Lane.Entry oldest = findEntry(new BlockId(self.id(), getOrderedPosition(self.id()) + 1));
+    return unorderedOwnBytes + writer.getWaitingBytes() > MIN_BACKLOG_BYTES
+        || (oldest != null && clock.getNanos() - oldest.storedNanos > MIN_BACKLOG_NANOS);
   }
 
   @Override

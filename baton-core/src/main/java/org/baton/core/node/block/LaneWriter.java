@@ -58,6 +58,10 @@ final class LaneWriter {
     return writtenPosition;
   }
 
+  long getWaitingBytes() {
+    return waitingBlocks.getByteCount();
+  }
+
   /** Writes the runs that wait for their block, and returns the end of the lane. */
   long flushRuns() {
     if (open) {
