@@ -166,6 +166,8 @@ class SkipTest {
             byte[] payload = new byte[byteCount];
             new SplittableRandom(byteCount).nextBytes(payload);
             sender.send(payload);
+            // The second run takes another lane only once the sender's own has a backlog.
+            cluster.runFor(Duration.ofMillis(20));
           }
 
           awaitCondition(

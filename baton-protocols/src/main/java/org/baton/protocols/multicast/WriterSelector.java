@@ -113,9 +113,6 @@ final class WriterSelector {
     if (hasOwnBacklog) {
       balancingEndNanos = nowNanos + BALANCING_NANOS;
     }
-    if (ownBucket != null && nowNanos >= Math.max(balancingEndNanos, ownBucket.avoidanceEndNanos)) {
-      return ownBucket.writer;
-    }
     double leakedBytes = bytesPerSecond * (nowNanos - lastLeakNanos) / SECONDS.toNanos(1);
     lastLeakNanos = nowNanos;
     for (Bucket bucket : buckets) {
@@ -133,6 +130,9 @@ final class WriterSelector {
 
   /** Returns the first preferred bucket with room, or else the emptiest and least recently used. */
   private Bucket selectBucket(long nowNanos) {
+    if (ownBucket != null && nowNanos >= Math.max(balancingEndNanos, ownBucket.avoidanceEndNanos)) {
+      return ownBucket;
+    }
     int emptiestIndex = -1;
     for (int index = 0; index < buckets.size(); index++) {
       Bucket bucket = buckets.get(index);
