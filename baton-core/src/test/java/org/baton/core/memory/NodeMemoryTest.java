@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -63,6 +65,40 @@ class NodeMemoryTest {
     reader.close();
     appendAndTruncate(successor, 1000);
     assertThat(readTypes(writer)).containsExactly(2, 4);
+  }
+
+  @Test
+  void lateFillOfADeposedWriterDamagesNothing() {
+    List<Runnable> worker = new ArrayList<>();
+    long position = writer.append(1, 900, _ -> {});
+    CompletableFuture<?> fill = writer.fillAsync(position, body -> body.put((byte) 7), worker::add);
+    appendRecord(writer, 2, 3000);
+    writer.commit();
+    reader.close();
+    LogWriter successor = requireNonNull(second.tryTakeOver(1));
+    appendAndTruncate(successor, 1000);
+    List<Integer> types = Collections.nCopies(50, 3);
+    types.forEach(type -> appendRecord(successor, type, 500));
+
+    worker.forEach(Runnable::run);
+
+    assertThat(fill).isCompleted();
+    assertThat(writer.read(position).get(0)).isEqualTo((byte) 7);
+    assertThat(readTypes(successor)).isEqualTo(types);
+  }
+
+  @Test
+  void closeCancelsAFillThatHasNotStarted() {
+    List<Runnable> worker = new ArrayList<>();
+    List<ByteBuffer> bodies = new ArrayList<>();
+    CompletableFuture<?> fill =
+        writer.fillAsync(writer.append(1, 900, _ -> {}), bodies::add, worker::add);
+
+    writer.close();
+    worker.forEach(Runnable::run);
+
+    assertThat(fill).isCompleted();
+    assertThat(bodies).isEmpty();
   }
 
   /** The simulator ends a process at a step, which closes its memory on the calling thread. */
