@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.node.health.GroupLatency;
 import org.baton.core.node.health.MemberHealth;
 import org.baton.core.node.health.Suspicion;
 import org.baton.core.stack.ModuleBindings;
@@ -25,7 +26,8 @@ public record Diagnostics(
     List<ModuleBindings> modules,
     List<GroupEvent> events,
     Optional<Stall> stall,
-    List<ModuleSpec> jarModules) {
+    List<ModuleSpec> jarModules,
+    GroupLatency latency) {
   /** Whose health is fetched from a coordinator. Only {@code GROUP} lists the other members. */
   public enum Coverage {
     NONE,
