@@ -3,13 +3,13 @@ package org.baton.protocols.multicast;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.spi.Roster;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads one member's runs over the writers. A quiet member uses only its preferred writer, which

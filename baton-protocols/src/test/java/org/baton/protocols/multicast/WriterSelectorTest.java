@@ -36,7 +36,8 @@ class WriterSelectorTest {
     return IntStream.range(0, 1000)
         .mapToObj(
             millis ->
-                selector.selectWriter(runBytes, hasOwnBacklog, MILLISECONDS.toNanos(startSecond * 1000L + millis)))
+                selector.selectWriter(
+                    runBytes, hasOwnBacklog, MILLISECONDS.toNanos(startSecond * 1000L + millis)))
         .collect(Collectors.groupingBy(writer -> writer, Collectors.counting()));
   }
 

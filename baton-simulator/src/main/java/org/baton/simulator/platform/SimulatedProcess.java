@@ -115,7 +115,8 @@ public final class SimulatedProcess implements Platform, Network {
             events,
             () -> addStarvation(random.nextLong(world.getMaxTaskDelayNanos() + maxStallNanos)),
             this::runTask);
-    codecThread = new SerialExecutor(events, () -> addStarvation(drawTaskDelayNanos()), this::runTask);
+    codecThread =
+        new SerialExecutor(events, () -> addStarvation(drawTaskDelayNanos()), this::runTask);
     backgroundThread = new SerialExecutor(events, () -> 0, this::runTask);
   }
 

@@ -1,11 +1,11 @@
 package org.baton.core.node.block;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
-import org.baton.core.block.PackedBlock;
-import java.util.List;
 import org.baton.core.block.Block;
+import org.baton.core.block.PackedBlock;
 
 /**
  * Where a store's blocks are written ahead, for the node's other members. The store still owns each

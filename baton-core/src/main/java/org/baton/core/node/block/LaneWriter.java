@@ -1,12 +1,12 @@
 package org.baton.core.node.block;
 
-import org.baton.core.block.PackedBlock;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.baton.core.block.Block;
 import org.baton.core.block.CompressionPolicy;
+import org.baton.core.block.PackedBlock;
 import org.baton.core.system.BatchPacer;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
@@ -38,7 +38,11 @@ final class LaneWriter {
   private boolean open;
 
   /** {@code output} retains each block, or returns false if the block must wait. */
-  LaneWriter(ModuleContext context, LocalMember local, CodecWorkers workers, Predicate<PackedBlock> output) {
+  LaneWriter(
+      ModuleContext context,
+      LocalMember local,
+      CodecWorkers workers,
+      Predicate<PackedBlock> output) {
     this.selfId = local.self().id();
     this.allocator = local.platform().getNetwork().getAllocator();
     this.clock = context.require(Clock.SERVICE);

@@ -2,23 +2,23 @@ package org.baton.core.node.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.Future;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import org.baton.core.block.PackedBlock;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.baton.core.block.Block;
+import org.baton.core.block.PackedBlock;
 import org.baton.core.memory.LogSpace;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.MemberSlot;
@@ -405,7 +405,8 @@ public final class NodeLog implements BlockLog {
     if (!blockPositions.containsKey(id)
         && tryAppendBlock(block, RecordTypes.PENDING_BLOCK, _ -> {})) {
       block.retain();
-      CompletableFuture<?> fill = writer.fillAsync(getBlockPosition(id), block::writeShared, executor);
+      CompletableFuture<?> fill =
+          writer.fillAsync(getBlockPosition(id), block::writeShared, executor);
       var _ = fill.whenComplete((_, _) -> block.release());
       unconfirmedFills.put(id, fill);
     }
