@@ -42,6 +42,8 @@ public record MachineUsage(
           Map.entry("", "other"));
 
   /**
+   * The CPU time of the threads of one kind.
+   *
    * @param waitingCores the time in run queues, in the unit of {@code cores}
    * @param maxCores of the busiest thread
    */

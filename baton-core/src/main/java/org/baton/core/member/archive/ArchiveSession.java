@@ -345,11 +345,15 @@ final class ArchiveSession {
     jars.clear();
     long estimatedBytes = byteCount;
     long startNanos = clock.getNanos();
+    long platformStartNanos = local.platform().nanoTime();
     entryQueue.run(
-        () -> open.commit(batch),
+        () -> {
+          ArchiveFiles.Commit commit = open.commit(batch);
+          local.tracer().recordArchiveWrite(local.platform().nanoTime() - platformStartNanos);
+          return commit;
+        },
         commit -> {
           long durationNanos = Math.max(clock.getNanos() - startNanos, 1);
-          local.tracer().recordArchiveWrite(durationNanos);
           double bytesPerNano = (double) estimatedBytes / durationNanos;
           batchLimitBytes =
               Math.max((long) (bytesPerNano * BATCH_DURATION.toNanos()), MIN_BATCH_LIMIT_BYTES);
