@@ -12,7 +12,9 @@ import java.nio.BufferOverflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.baton.core.memory.InProcessNode.NodeThread;
@@ -63,6 +65,40 @@ class NodeMemoryTest {
     reader.close();
     appendAndTruncate(successor, 1000);
     assertThat(readTypes(writer)).containsExactly(2, 4);
+  }
+
+  @Test
+  void lateFillOfADeposedWriterDamagesNothing() {
+    List<Runnable> worker = new ArrayList<>();
+    long position = writer.append(1, 900, _ -> {});
+    CompletableFuture<?> fill = writer.fillAsync(position, body -> body.put((byte) 7), worker::add);
+    appendRecord(writer, 2, 3000);
+    writer.commit();
+    reader.close();
+    LogWriter successor = requireNonNull(second.tryTakeOver(1));
+    appendAndTruncate(successor, 1000);
+    List<Integer> types = Collections.nCopies(50, 3);
+    types.forEach(type -> appendRecord(successor, type, 500));
+
+    worker.forEach(Runnable::run);
+
+    assertThat(fill).isCompleted();
+    assertThat(writer.read(position).get(0)).isEqualTo((byte) 7);
+    assertThat(readTypes(successor)).isEqualTo(types);
+  }
+
+  @Test
+  void closeCancelsAFillThatHasNotStarted() {
+    List<Runnable> worker = new ArrayList<>();
+    List<ByteBuffer> bodies = new ArrayList<>();
+    CompletableFuture<?> fill =
+        writer.fillAsync(writer.append(1, 900, _ -> {}), bodies::add, worker::add);
+
+    writer.close();
+    worker.forEach(Runnable::run);
+
+    assertThat(fill).isCompleted();
+    assertThat(bodies).isEmpty();
   }
 
   /** The simulator ends a process at a step, which closes its memory on the calling thread. */
