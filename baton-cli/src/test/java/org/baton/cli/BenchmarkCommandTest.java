@@ -1,5 +1,7 @@
 package org.baton.cli;
 
+import static org.assertj.core.api.Assertions.withinPercentage;
+import org.baton.core.latency.Stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -38,6 +40,14 @@ class BenchmarkCommandTest {
         .isEqualTo(2 * sentCount);
     assertThat(report.at("/metrics/offered_messages_per_s").asInt()).isEqualTo(500);
     assertThat(report.at("/limits/p99_latency_ms/measured").asDouble()).isPositive();
+    double sumMs =
+        Stage.PATH.stream()
+            .mapToDouble(it -> report.at("/budget/stages/" + it.getLabel() + "/mean_ms").asDouble())
+            .sum();
+    assertThat(report.at("/budget/stages/total/mean_ms").asDouble())
+        .isPositive()
+        .isCloseTo(sumMs, withinPercentage(0.01));
+    assertThat(report.at("/budget/machines/0/threads/protocol/cores").asDouble()).isPositive();
     assertThat(result.output().lines().toList().getLast()).startsWith("member_count 2;");
   }
 

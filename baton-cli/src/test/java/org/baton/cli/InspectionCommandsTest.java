@@ -37,6 +37,23 @@ class InspectionCommandsTest extends AdminTestBase {
   }
 
   @Test
+  void latencyShowsTheStagesOnceAMessageIsDelivered() {
+    assertThat(run("latency").assertExitCode(0).output()).startsWith("no message in the last");
+
+    await()
+        .untilAsserted(
+            () -> {
+              members.getLast().offer(ByteBuffer.allocate(1));
+              assertThat(run("latency").assertExitCode(0).output())
+                  .containsPattern("total +[0-9.]+ +[0-9.]+ +127.0.0.1")
+                  .containsPattern("HOST +ROUND TRIP +RESPONSE +QUEUEING");
+              JsonNode latency = run("latency", "--json").assertExitCode(0).parseJson();
+              assertThat(latency.at("/hosts/0/stage_millis/TOTAL").asDouble()).isPositive();
+            });
+    assertThat(run("status").output()).containsPattern("latency +");
+  }
+
+  @Test
   void tailPrintsTheExactBytesThatSendReads() throws Exception {
     byte[] payload = {0, '\n', -1};
     String file = Files.write(directory.resolve("payload"), payload).toString();

@@ -71,6 +71,7 @@ class MonitorTest extends MonitorTestBase {
         .contains(
             "baton_ordered_index{group=\"orders\"} 1",
             "baton_send_latency_seconds_count{group=\"orders\"} 1\n",
+            "baton_stage_latency_seconds_bucket{group=\"orders\",stage=\"sync\",le=\"0.001\"}",
             "baton_sends_refused_total{group=\"orders\",reason=\"too_large\"} 1",
             "name=\"<img src=x>\\\"\\\\\\n\"")
         .contains(
