@@ -188,7 +188,6 @@ final class StackDriver implements Network.Receiver {
     if (lifecycle.getTermination() == null) {
       consumer.beginBatch();
       stack.runOnce();
-      updateDetails();
     }
     if (lifecycle.getTermination() == null) {
       attachment.runOnce();

@@ -60,8 +60,12 @@ public record ViewRecord(
 
   /** Tells whether the group has one voter, or is about to, and so refuses sends. */
   public boolean lacksSecondCopy() {
-    return soleVoters.needsSecondCopy()
-        && views.stream().anyMatch(view -> isOwnView(view) && view.voters().size() == 1);
+    for (DurableView view : views) {
+      if (view.voters().size() == 1 && isOwnView(view)) {
+        return soleVoters.needsSecondCopy();
+      }
+    }
+    return false;
   }
 
   /** See {@link #addWitness}. The directory of such a view equals an old copy of itself. */

@@ -1,5 +1,7 @@
 package org.baton.core.system;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
@@ -30,24 +32,17 @@ public final class ClockModule implements ProtocolModule, Clock {
   /**
    * The alarm may wait {@code slackNanos} beyond its deadline for another cause to wake the thread.
    */
-  private record PendingAlarm(
-      long deadlineNanos, long slackNanos, long serial, Listener<Alarm> listener)
-      implements Comparable<PendingAlarm> {
-    @Override
-    public int compareTo(PendingAlarm other) {
-      int order = Long.compare(deadlineNanos, other.deadlineNanos);
-      return order != 0 ? order : Long.compare(serial, other.serial);
-    }
-  }
+  private record PendingAlarm(long deadlineNanos, long slackNanos, Listener<Alarm> listener) {}
 
   private final ModuleContext context;
   private final Platform platform;
   private final long slackNanos;
-  private final TreeSet<PendingAlarm> alarms = new TreeSet<>();
-  private final Map<Listener<Alarm>, PendingAlarm> alarmsByListener = new HashMap<>();
+
+  /** The next alarm is the last. A stack has a few dozen, and the frequent ones are near the end. */
+  private final List<PendingAlarm> alarms = new ArrayList<>();
+
   private long platformNanos;
   private long runningNanos;
-  private long alarmCount;
 
   /** Alarms that are at least {@code slack} ahead may be that much late. */
   public ClockModule(ModuleContext context, Platform platform, Duration slack) {
@@ -68,13 +63,18 @@ public final class ClockModule implements ProtocolModule, Clock {
   @Override
   public void schedule(long deadlineNanos, Listener<Alarm> listener) {
     boolean isDistant = deadlineNanos - runningNanos >= slackNanos;
-    PendingAlarm alarm =
-        new PendingAlarm(deadlineNanos, isDistant ? slackNanos : 0, alarmCount++, listener);
-    PendingAlarm replaced = alarmsByListener.put(listener, alarm);
-    if (replaced != null) {
-      alarms.remove(replaced);
+    for (int index = alarms.size() - 1; index >= 0; index--) {
+      Listener<Alarm> other = alarms.get(index).listener();
+      if (other.index() == listener.index() && other.moduleId() == listener.moduleId()) {
+        alarms.remove(index);
+        break;
+      }
     }
-    alarms.add(alarm);
+    int index = alarms.size();
+    while (index > 0 && alarms.get(index - 1).deadlineNanos() <= deadlineNanos) {
+      index--;
+    }
+    alarms.add(index, new PendingAlarm(deadlineNanos, isDistant ? slackNanos : 0, listener));
   }
 
   /**
@@ -91,17 +91,16 @@ public final class ClockModule implements ProtocolModule, Clock {
 
   /** Queues the reply of each alarm that is due. */
   public void fireDueAlarms() {
-    while (!alarms.isEmpty() && alarms.first().deadlineNanos() <= runningNanos) {
-      Listener<Alarm> listener = alarms.removeFirst().listener();
-      alarmsByListener.remove(listener);
-      context.getReplier(Clock.SERVICE, listener).onAlarm();
+    while (!alarms.isEmpty() && alarms.getLast().deadlineNanos() <= runningNanos) {
+      context.getReplier(Clock.SERVICE, alarms.removeLast().listener()).onAlarm();
     }
   }
 
   /** Returns the time until the next alarm. */
   public long getSleepNanos() {
     long wakeUpNanos = runningNanos + MAX_SLEEP_NANOS;
-    for (PendingAlarm alarm : alarms) {
+    for (int index = alarms.size() - 1; index >= 0; index--) {
+      PendingAlarm alarm = alarms.get(index);
       if (alarm.deadlineNanos() >= wakeUpNanos) {
         break;
       }

@@ -1,5 +1,7 @@
 package org.baton.spi.service;
 
+import java.util.Objects;
+
 /**
  * A period of the log in which one member proposes.
  *
@@ -17,6 +19,17 @@ public record Round(long epoch, long term, long attempt, long ownerId)
 
   public boolean isAfter(Round other) {
     return compareTo(other) > 0;
+  }
+
+  // The generated method goes through method handles, which only the optimizing compiler inlines.
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Round round && compareTo(round) == 0;
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(epoch, term, attempt, ownerId);
   }
 
   @Override

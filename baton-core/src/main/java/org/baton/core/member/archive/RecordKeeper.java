@@ -38,6 +38,9 @@ public final class RecordKeeper {
   private final Optional<AuditedDisk> disk;
 
   private @Nullable MemberRecord latest;
+  private @Nullable MemberRecord formerIdsRecord;
+  private @Nullable ViewRecord formerIdsView;
+  private List<Long> formerIds = List.of();
   private @Nullable MemberRecord synced;
   private ViewRecord.@Nullable Version markedVersion;
   private boolean failed;
@@ -138,13 +141,21 @@ public final class RecordKeeper {
    * Returns the earlier identities among the voters of {@code view}, unless they have promised to
    * ignore its generation.
    */
+  @SuppressWarnings("ReferenceEquality") // Both records are immutable.
   List<Long> listFormerIds(ViewRecord view) {
     if (latest == null || latest.getFencedGeneration() > view.version().generation()) {
       return List.of();
     }
-    return latest.memberIds().stream()
-        .filter(id -> id != local.self().id() && view.hasVoter(id))
-        .toList();
+    // Each turn asks, and the answer takes a pass over the voters for each identity.
+    if (view != formerIdsView || latest != formerIdsRecord) {
+      formerIdsView = view;
+      formerIdsRecord = latest;
+      formerIds =
+          latest.memberIds().stream()
+              .filter(id -> id != local.self().id() && view.hasVoter(id))
+              .toList();
+    }
+    return formerIds;
   }
 
   /**

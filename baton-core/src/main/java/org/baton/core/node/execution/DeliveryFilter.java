@@ -32,6 +32,7 @@ final class DeliveryFilter {
     final Block block;
     final BitSet orderedRuns = new BitSet();
     int unresolvedRunCount;
+    int heldRunCount;
 
     OpenBlock(Block block) {
       this.block = block;
@@ -60,6 +61,7 @@ final class DeliveryFilter {
   private final LongObjectHashMap<Sender> senders = new LongObjectHashMap<>();
   private final Map<BlockId, OpenBlock> partlyOrderedBlocks = new LinkedHashMap<>();
   private long orderedIndex;
+  private long heldBytes;
 
   /** {@code resolvedBlocks} receives each block once the filter no longer refers to it. */
   DeliveryFilter(Consumer<BlockId> resolvedBlocks) {
@@ -87,19 +89,17 @@ final class DeliveryFilter {
   /** Their senders repeat them. */
   void dropHeldRuns() {
     for (Sender sender : senders.values()) {
-      sender.heldRuns.values().forEach(run -> resolve(run.source()));
+      for (HeldRun run : sender.heldRuns.values()) {
+        countHeldRuns(run.source(), -1);
+        resolve(run.source());
+      }
       sender.heldRuns.clear();
     }
   }
 
   /** Returns the uncompressed size of the blocks with a held run. */
   long countHeldBytes() {
-    return senders.values().stream()
-        .flatMap(sender -> sender.heldRuns.values().stream())
-        .map(HeldRun::source)
-        .distinct()
-        .mapToLong(source -> source.block.getUncompressedByteCount())
-        .sum();
+    return heldBytes;
   }
 
   SavedExecution.Filter save(List<Peer> voters) {
@@ -109,8 +109,10 @@ final class DeliveryFilter {
     for (Peer voter : voters) {
       Sender sender = requireNonNull(senders.get(voter.id()));
       lastSequences.add(sender.lastSequence);
-      for (HeldRun run : sender.heldRuns.values()) {
-        heldRuns.computeIfAbsent(run.source(), _ -> new ArrayList<>()).add(run.runIndex());
+      if (!sender.heldRuns.isEmpty()) {
+        for (HeldRun run : sender.heldRuns.values()) {
+          heldRuns.computeIfAbsent(run.source(), _ -> new ArrayList<>()).add(run.runIndex());
+        }
       }
     }
     List<SavedExecution.OpenBlock> openBlocks = new ArrayList<>();
@@ -127,6 +129,7 @@ final class DeliveryFilter {
   /** Replaces the state with the result of {@link #save} for the same {@code voters}. */
   void restore(SavedExecution.Filter saved, List<Peer> voters, Function<BlockId, Block> blocks) {
     orderedIndex = saved.orderedIndex();
+    heldBytes = 0;
     senders.clear();
     partlyOrderedBlocks.clear();
     for (int rank = 0; rank < voters.size(); rank++) {
@@ -144,6 +147,7 @@ final class DeliveryFilter {
       for (int runIndex : open.heldRuns()) {
         Sender sender = requireNonNull(senders.get(source.block.getSenderId(runIndex)));
         sender.heldRuns.put(source.block.getFirstSequence(runIndex), new HeldRun(source, runIndex));
+        countHeldRuns(source, 1);
       }
     }
   }
@@ -191,6 +195,8 @@ final class DeliveryFilter {
       deliverHeldRuns(sender, output);
     } else if (sender.heldRuns.putIfAbsent(firstSequence, new HeldRun(source, runIndex)) != null) {
       resolve(source);
+    } else {
+      countHeldRuns(source, 1);
     }
   }
 
@@ -225,6 +231,7 @@ final class DeliveryFilter {
   private void deliverHeldRuns(Sender sender, List<ExecutedSlot.DeliveredRun> output) {
     while (!sender.heldRuns.isEmpty() && sender.heldRuns.firstKey() == sender.lastSequence + 1) {
       HeldRun run = sender.heldRuns.pollFirstEntry().getValue();
+      countHeldRuns(run.source(), -1);
       deliver(sender, run.source(), run.runIndex(), output);
     }
   }
@@ -236,6 +243,12 @@ final class DeliveryFilter {
     orderedIndex += messageCount;
     output.add(new ExecutedSlot.DeliveredRun(sender.peer, source.block, runIndex));
     resolve(source);
+  }
+
+  private void countHeldRuns(OpenBlock source, int addedCount) {
+    heldBytes -= source.heldRunCount > 0 ? source.block.getUncompressedByteCount() : 0;
+    source.heldRunCount += addedCount;
+    heldBytes += source.heldRunCount > 0 ? source.block.getUncompressedByteCount() : 0;
   }
 
   private void resolve(OpenBlock source) {

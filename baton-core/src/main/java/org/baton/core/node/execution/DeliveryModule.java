@@ -1,5 +1,6 @@
 package org.baton.core.node.execution;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -249,15 +250,12 @@ public final class DeliveryModule implements ProtocolModule, Group {
     List<SlotEvent> eventsBefore = startsEpoch ? establishEpoch(before) : List.of();
     List<ExecutedSlot.DeliveredRun> runs = orderRuns(slot.runs());
     List<SlotEvent> eventsAfter =
-        slot.commands().isEmpty() ? List.of() : applyCommands(slot, before);
+        hasOnlyCredits(slot) ? List.of() : applyCommands(slot, before);
     GroupState state = finalState != null ? finalState : requireNonNull(current).state();
-    // Roles and swap approvals change often, and mean nothing after a restart. The first slot of an
-    // epoch shows a joiner when the state at its admission is durable.
+    boolean isChanged = !Objects.equals(state, before.state());
+    // The first slot of an epoch shows a joiner when the state at its admission is durable.
     boolean archivesState =
-        startsEpoch
-            || state.getEpoch() != before.state().getEpoch()
-            || state.deployment().awaitsStarts() != before.state().deployment().awaitsStarts()
-            || !state.deployment().history().equals(before.state().deployment().history());
+        startsEpoch || (isChanged && needsArchiving(before.state(), state));
     ExecutedSlot executed =
         new ExecutedSlot(
             slot.index(),
@@ -268,7 +266,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
             slot.commands(),
             eventsAfter,
             archivesState);
-    stream.publish(new StreamRecord.Executed(executed, describeChange(before, state)));
+    stream.publish(new StreamRecord.Executed(executed, isChanged ? describeChange(before, state) : Optional.empty()));
     for (Command command : slot.commands()) {
       if (command instanceof Command.Barrier barrier
           && members.listMemberIds().contains(barrier.memberId())) {
@@ -285,10 +283,24 @@ public final class DeliveryModule implements ProtocolModule, Group {
     }
   }
 
-  private Optional<StreamRecord.StateChange> describeChange(Current before, GroupState state) {
-    if (state.equals(before.state())) {
-      return Optional.empty();
+  /** Such a slot changes no state. */
+  private static boolean hasOnlyCredits(Slot slot) {
+    for (Command command : slot.commands()) {
+      if (!(command instanceof Command.Credit)) {
+        return false;
+      }
     }
+    return true;
+  }
+
+  /** Roles and swap approvals change often, and mean nothing after a restart. */
+  private static boolean needsArchiving(GroupState before, GroupState after) {
+    return after.getEpoch() != before.getEpoch()
+        || after.deployment().awaitsStarts() != before.deployment().awaitsStarts()
+        || !after.deployment().history().equals(before.deployment().history());
+  }
+
+  private Optional<StreamRecord.StateChange> describeChange(Current before, GroupState state) {
     EpochStart start = requireNonNull(current).epochStart();
     if (start.slotIndex() == executedSlot) {
       return Optional.of(new StreamRecord.NextEpoch(start));

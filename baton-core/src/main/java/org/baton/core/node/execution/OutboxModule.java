@@ -247,8 +247,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   private void removeOrderedBatches() {
     SentBatch last = null;
-    while (!unorderedBatches.isEmpty()
-        && unorderedBatches.element().batch.getRuns().stream().allMatch(this::isResolved)) {
+    while (!unorderedBatches.isEmpty() && areRunsResolved(unorderedBatches.element())) {
       last = unorderedBatches.remove();
       last.batch.getRuns().forEach(SealedRun::releaseCopy);
     }
@@ -264,10 +263,19 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     }
   }
 
+  private boolean areRunsResolved(SentBatch sent) {
+    for (SealedRun run : sent.batch.getRuns()) {
+      if (!isResolved(run)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Tells whether a run is ordered, or never can be. */
   private boolean isResolved(SealedRun run) {
     return run.getLastSequence() <= group.getLastSequence(run.getSenderId())
-        || departedIds.contains(run.getSenderId());
+        || (!departedIds.isEmpty() && departedIds.contains(run.getSenderId()));
   }
 
   private ResendTimeout.@Nullable OldestRun describeOldestBatch() {
@@ -416,7 +424,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     long pingTimeoutNanos = getPingTimeoutNanos();
     for (SentBatch sent : unorderedBatches) {
       Consumer<Run> route = sent.pendingRoute;
-      if (route == null || sent.batch.getRuns().stream().allMatch(this::isResolved)) {
+      if (route == null || areRunsResolved(sent)) {
         continue;
       }
       if (pollInTransit(sent, pingTimeoutNanos)) {

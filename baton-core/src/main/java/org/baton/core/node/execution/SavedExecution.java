@@ -27,7 +27,11 @@ public record SavedExecution(
 
   /** Returns true only if no later slot delivers a run of the block. */
   public boolean isResolved(BlockId id) {
-    return id.sequence() <= lanePositions.getOrDefault(id.writerId(), 0L)
-        && filter.openBlocks().stream().noneMatch(open -> open.id().equals(id));
+    for (OpenBlock open : filter.openBlocks()) {
+      if (open.id().equals(id)) {
+        return false;
+      }
+    }
+    return id.sequence() <= lanePositions.getOrDefault(id.writerId(), 0L);
   }
 }

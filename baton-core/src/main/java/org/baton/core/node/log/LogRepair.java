@@ -74,6 +74,10 @@ final class LogRepair {
     startWait();
   }
 
+  boolean isExpectingDecision() {
+    return expectingDecision;
+  }
+
   /** A request brought new slots. */
   void recordAnswer(Peer source) {
     pull.setHolderId(source.id());

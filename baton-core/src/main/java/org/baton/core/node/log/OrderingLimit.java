@@ -1,5 +1,6 @@
 package org.baton.core.node.log;
 
+import java.util.Collections;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -19,6 +20,8 @@ final class OrderingLimit {
   /** By limit id, the {@link SlotLog#getTotalBytes} from which no further block is ordered. */
   private final Map<Long, Long> limits = new HashMap<>();
 
+  private long minLimit = Long.MAX_VALUE;
+
   private long maxSlotBytes = MAX_SLOT_BYTES;
 
   OrderingLimit(Lanes lanes) {
@@ -32,6 +35,7 @@ final class OrderingLimit {
     } else {
       limits.put(limitId, log.getTotalBytes(slotIndex) + byteCount);
     }
+    minLimit = limits.isEmpty() ? Long.MAX_VALUE : Collections.min(limits.values());
   }
 
   void setMaxSlotBytes(long byteCount) {
@@ -39,7 +43,6 @@ final class OrderingLimit {
   }
 
   long getAvailableBytes(SlotLog log) {
-    long minLimit = limits.values().stream().reduce(Long.MAX_VALUE, Math::min);
     return minLimit - log.getTotalBytes(log.getLastIndex());
   }
 
@@ -64,10 +67,10 @@ final class OrderingLimit {
     boolean isLimited = !queue.isEmpty() && allowedBytes >= availableBytes;
     RunSequence runs = RunSequence.takeFrom(allowed);
     allowed.reversed().forEach(queue::addFirst);
-    long byteCount =
-        runs.cut().lastBlocks().stream()
-            .mapToLong(last -> lanes.countSharedBytes(getCutPosition(log, last), last))
-            .sum();
+    long byteCount = 0;
+    for (BlockId last : runs.cut().lastBlocks()) {
+      byteCount += lanes.countSharedBytes(getCutPosition(log, last), last);
+    }
     return new RunSequence(runs.cut(), runs.spans(), byteCount, isLimited);
   }
 

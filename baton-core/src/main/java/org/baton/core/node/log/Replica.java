@@ -1,5 +1,6 @@
 package org.baton.core.node.log;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.service.Lanes;
@@ -53,6 +54,7 @@ final class Replica {
   private Position highestDecision;
   private Position executed;
   private Position votable;
+  private @Nullable SavedReplica savedState;
   private long lastProgressNanos;
 
   Replica(Position base, long epoch, Roster roster, Clock clock, Lanes lanes, Observer observer) {
@@ -78,14 +80,25 @@ final class Replica {
     votable = boundary;
   }
 
+  /** Returns the same object for as long as nothing changes. */
   SavedReplica save() {
-    return new SavedReplica(
-        getPromisedRound(),
-        firstProposerId,
-        log.getReleased(),
-        executed,
-        log.getDecidedIndex(),
-        log.getLastIndex());
+    if (savedState == null
+        || savedState.lastIndex() != log.getLastIndex()
+        || savedState.decidedIndex() != log.getDecidedIndex()
+        || savedState.executed().index() != executed.index()
+        || savedState.base().index() != log.getReleasedIndex()
+        || !savedState.promisedRound().equals(getPromisedRound())
+        || savedState.firstProposerId() != firstProposerId) {
+      savedState =
+          new SavedReplica(
+              getPromisedRound(),
+              firstProposerId,
+              log.getReleased(),
+              executed,
+              log.getDecidedIndex(),
+              log.getLastIndex());
+    }
+    return savedState;
   }
 
   /** Initializes a new replica at {@code saved.base()}. It has yet to see a running majority. */
@@ -120,6 +133,7 @@ final class Replica {
   }
 
   void markExecuted(Position position, Roster newRoster) {
+    log.compact(position.index() - 1);
     executed = position;
     roster = newRoster;
   }

@@ -1,5 +1,7 @@
 package org.baton.core.node.log;
 
+import io.netty.util.collection.LongObjectHashMap;
+import org.baton.spi.service.BlockId;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -62,7 +64,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   private final TurnBudget budget;
   private final Timer holdTimer;
   private final ArrayDeque<Deferred> futureMessages = new ArrayDeque<>();
-  private final Map<Long, Long> sentDecisions = new HashMap<>();
+  private final LongObjectHashMap<Long> sentDecisions = new LongObjectHashMap<>();
   private @Nullable Replica replica;
   private long turnHeldBytes;
 
@@ -107,10 +109,12 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   @Override
   public void sendSlot(long slotIndex, List<Peer> destinations, boolean isRelayRequested) {
     SlotLog log = getReplica().getLog();
-    Slot slot = log.find(slotIndex);
-    if (slot != null && !destinations.isEmpty()) {
-      destinations.forEach(
-          destination -> sentDecisions.put(destination.id(), log.getDecidedIndex()));
+    Slot slot = destinations.isEmpty() ? null : log.find(slotIndex);
+    if (slot != null) {
+      Long decidedIndex = log.getDecidedIndex();
+      for (Peer destination : destinations) {
+        sentDecisions.put(destination.id(), decidedIndex);
+      }
       channel.send(destinations, new LogMessage.Push(slot, log.getDecided(), isRelayRequested));
     }
   }
@@ -303,9 +307,14 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     return getReplica().save();
   }
 
-  /** See {@link SlotLog#takeUnsavedSlots}. */
-  public List<Slot> takeUnsavedSlots(boolean includesSaved) {
-    return getReplica().getLog().takeUnsavedSlots(includesSaved);
+  /** See {@link SlotLog#takeFirstUnsavedIndex}. */
+  public long takeFirstUnsavedIndex(boolean includesSaved) {
+    return getReplica().getLog().takeFirstUnsavedIndex(includesSaved);
+  }
+
+  /** See {@link SlotLog#getBytes}. */
+  public byte[] getSlotBytes(long slotIndex) {
+    return getReplica().getLog().getBytes(slotIndex);
   }
 
   /** Continues a predecessor's log. {@link #resume} follows once all modules know the state. */
@@ -437,7 +446,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
       replica.vote();
       election.onLogChanged();
       gate.update(replica);
-      if (getLastIndex() > getDecidedIndex() || holdsUncutBlocks()) {
+      if (!repair.isExpectingDecision() && (getLastIndex() > getDecidedIndex() || holdsUncutBlocks())) {
         repair.expectDecision(null);
       }
     }
@@ -445,8 +454,12 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
 
   private boolean holdsUncutBlocks() {
     SlotLog log = getReplica().getLog();
-    return lanes.getHeldCut().lastBlocks().stream()
-        .anyMatch(last -> last.sequence() > log.getCutPosition(last.writerId()));
+    for (BlockId last : lanes.getHeldCut().lastBlocks()) {
+      if (last.sequence() > log.getCutPosition(last.writerId())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<Peer> selectOthers(List<Peer> destinations, Predicate<Peer> needsMessage) {

@@ -1,5 +1,6 @@
 package org.baton.core.node.log;
 
+import org.baton.spi.service.Round;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.LongObjectHashMap;
@@ -27,15 +28,35 @@ final class SlotLog {
   private static final int MAX_CHAIN_BYTES = 128 << 10;
   private static final Codec<Slot> SLOT_CODEC = Codec.of(Slot.class);
 
+  /** The log retains thousands of executed slots, whose objects would lengthen each collection. */
   private static final class Entry {
-    final Slot slot;
+    final Round round;
     final long totalBytes;
     long decidedNanos;
     boolean relayed;
+    private @Nullable Slot slot;
+    private byte @Nullable [] bytes;
 
-    Entry(Slot slot, long totalBytes) {
+    Entry(Slot slot, Round round, long totalBytes) {
+      this.round = round;
       this.totalBytes = totalBytes;
       this.slot = slot;
+    }
+
+    Slot getSlot() {
+      return slot != null ? slot : SLOT_CODEC.decode(getBytes());
+    }
+
+    byte[] getBytes() {
+      if (bytes == null) {
+        bytes = SLOT_CODEC.encode(requireNonNull(slot));
+      }
+      return bytes;
+    }
+
+    void compact() {
+      bytes = getBytes();
+      slot = null;
     }
   }
 
@@ -70,14 +91,28 @@ final class SlotLog {
     savedIndex = lastIndex;
   }
 
-  /** Returns the slots that were appended since the last call, or all if {@code includesSaved}. */
-  List<Slot> takeUnsavedSlots(boolean includesSaved) {
-    List<Slot> slots = new ArrayList<>();
-    savedIndex = includesSaved ? releasedIndex : Math.max(savedIndex, releasedIndex);
-    while (savedIndex < lastIndex) {
-      slots.add(requireNonNull(find(++savedIndex)));
+  /** Returns the first index that was appended since the last call, or that a successor needs. */
+  long takeFirstUnsavedIndex(boolean includesSaved) {
+    long firstIndex = (includesSaved ? releasedIndex : Math.max(savedIndex, releasedIndex)) + 1;
+    savedIndex = lastIndex;
+    return firstIndex;
+  }
+
+  /** Returns the encoding of a slot that this log has. */
+  byte[] getBytes(long index) {
+    return requireNonNull(entries.get(index)).getBytes();
+  }
+
+  /** Keeps only the encoding of the slot at {@code index}, if there is one. */
+  void compact(long index) {
+    Entry entry = entries.get(index);
+    if (entry != null) {
+      entry.compact();
     }
-    return slots;
+  }
+
+  long getReleasedIndex() {
+    return releasedIndex;
   }
 
   /** Returns the last slot that a successor does not need. */
@@ -117,12 +152,12 @@ final class SlotLog {
 
   @Nullable Slot find(long index) {
     Entry entry = entries.get(index);
-    return entry == null ? null : entry.slot;
+    return entry == null ? null : entry.getSlot();
   }
 
   boolean contains(Position position) {
-    Slot slot = find(position.index());
-    return slot == null ? position.equals(base) : slot.round().equals(position.round());
+    Entry entry = entries.get(position.index());
+    return entry == null ? position.equals(base) : entry.round.equals(position.round());
   }
 
   /**
@@ -168,7 +203,9 @@ final class SlotLog {
 
   void append(Slot slot) {
     long totalBytes = getTotalBytes(lastIndex) + slot.runs().sharedByteCount();
-    entries.put(++lastIndex, new Entry(slot, totalBytes));
+    Round lastRound = getLast().round();
+    Round round = lastRound.equals(slot.round()) ? lastRound : slot.round();
+    entries.put(++lastIndex, new Entry(slot, round, totalBytes));
     for (BlockId last : slot.getCut().lastBlocks()) {
       cutPositions.merge(last.writerId(), last.sequence(), Math::max);
     }
@@ -197,7 +234,8 @@ final class SlotLog {
     releasedIndex = index;
     while (base.index() < tailIndex) {
       baseTotalBytes = getTotalBytes(base.index() + 1);
-      base = requireNonNull(entries.remove(base.index() + 1)).slot.getPosition();
+      base = getPosition(base.index() + 1);
+      entries.remove(base.index());
     }
   }
 
@@ -258,8 +296,10 @@ final class SlotLog {
 
   boolean containsCommandAfter(long index, Predicate<Command> condition) {
     for (long i = Math.max(index, base.index()) + 1; i <= lastIndex; i++) {
-      if (requireNonNull(find(i)).commands().stream().anyMatch(condition)) {
-        return true;
+      for (Command command : requireNonNull(find(i)).commands()) {
+        if (condition.test(command)) {
+          return true;
+        }
       }
     }
     return false;
@@ -271,12 +311,12 @@ final class SlotLog {
     int byteCount = 0;
     Position last = base;
     for (long index = Math.max(firstIndex, base.index() + 1); index <= lastIndex; index++) {
-      Slot slot = requireNonNull(find(index));
-      if (slot.round().epoch() == epoch) {
-        last = slot.getPosition();
+      Entry entry = requireNonNull(entries.get(index));
+      if (entry.round.epoch() == epoch) {
+        last = getPosition(index);
         if (byteCount < MAX_CHAIN_BYTES) {
-          slots.add(slot);
-          byteCount += SLOT_CODEC.encode(slot).length;
+          slots.add(entry.getSlot());
+          byteCount += entry.getBytes().length;
         }
       }
     }
@@ -286,6 +326,6 @@ final class SlotLog {
   }
 
   private Position getPosition(long index) {
-    return index == base.index() ? base : requireNonNull(find(index)).getPosition();
+    return index == base.index() ? base : new Position(requireNonNull(entries.get(index)).round, index);
   }
 }

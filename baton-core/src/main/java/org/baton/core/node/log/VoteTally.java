@@ -70,11 +70,12 @@ public final class VoteTally {
 
   /** Returns the last slot that a majority has voted for, or 0. */
   public long getMajorityIndex() {
-    if (votesAboveMajorityIndex >= majority) {
-      long[] sorted = votes.clone();
-      Arrays.sort(sorted);
-      majorityIndex = sorted[sorted.length - majority];
-      votesAboveMajorityIndex = (int) Arrays.stream(votes).filter(v -> v > majorityIndex).count();
+    while (votesAboveMajorityIndex >= majority) {
+      // The votes span few slots, so stepping to the next one is cheaper than sorting them.
+      majorityIndex = findLowestVoteAbove(majorityIndex);
+      for (long vote : votes) {
+        votesAboveMajorityIndex -= vote == majorityIndex ? 1 : 0;
+      }
     }
     return majorityIndex;
   }
@@ -138,6 +139,14 @@ public final class VoteTally {
         output.add(new Vote(rank, voterCount, slotIndex));
       }
     }
+  }
+
+  private long findLowestVoteAbove(long slotIndex) {
+    long lowest = Long.MAX_VALUE;
+    for (long vote : votes) {
+      lowest = vote > slotIndex ? Math.min(lowest, vote) : lowest;
+    }
+    return lowest;
   }
 
   private int getWeight(int rank) {

@@ -84,6 +84,9 @@ final class VoteReporter {
   }
 
   private long getQuorumIndex() {
+    if (voters.size() == 1) {
+      return log.getVote(voters.getFirst());
+    }
     long[] votes = new long[voters.size()];
     Arrays.setAll(votes, index -> log.getVote(voters.get(index)));
     Arrays.sort(votes);

@@ -1,5 +1,6 @@
 package org.baton.core.node.takeover;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -40,8 +41,9 @@ final class SavedValue<T> {
    * @param isLogShort the log cannot wait for the value to retain many times its size
    */
   long save(T latest, long retainedPosition, boolean isLogShort) {
-    if (!latest.equals(value)) {
-      value = latest;
+    boolean isChanged = !Objects.equals(latest, value);
+    value = latest;
+    if (isChanged) {
       bytes = codec.encode(latest);
       position = writer.append(recordType, bytes);
     } else if (retainedPosition - position

@@ -1,5 +1,6 @@
 package org.baton.core.node.takeover;
 
+import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -51,6 +52,7 @@ public final class TakeoverLog {
 
   record SavedResults(NodeSnapshot.Results results, Map<Long, Long> silences) {}
 
+
   private record SavedSlot(Slot slot, long position) {}
 
   private final NodeLog nodeLog;
@@ -63,13 +65,8 @@ public final class TakeoverLog {
   private final SavedValue<SavedResults> savedResults;
   private final SavedValue<SavedState> stableState;
   private final SavedValue<NodeSnapshot.Results> stableResults;
-
-  /** The last record of each slot index. */
-  private final TreeMap<Long, SavedSlot> savedSlots = new TreeMap<>();
-
-  /** The positions of {@link #savedSlots}, which a compaction takes out of order. */
-  private final TreeSet<Long> sortedSlotPositions = new TreeSet<>();
-
+  private final SavedSlots savedSlots;
+  private @Nullable SavedState state;
   private @Nullable SavedResults results;
 
   public TakeoverLog(NodeLog nodeLog, SkipModule snapshots, LivenessModule liveness) {
@@ -78,6 +75,7 @@ public final class TakeoverLog {
     this.nodeLog = nodeLog;
     this.writer = nodeLog.getWriter();
     this.modules = snapshots.getModules();
+    savedSlots = new SavedSlots(writer, modules.log());
     savedReplica = new SavedValue<>(writer, RecordTypes.REPLICA, REPLICA_CODEC);
     savedState = new SavedValue<>(writer, RecordTypes.STATE, STATE_CODEC);
     savedResults = new SavedValue<>(writer, RecordTypes.RESULTS, RESULTS_CODEC);
@@ -91,35 +89,27 @@ public final class TakeoverLog {
    */
   public long saveChanges() {
     SavedReplica replica = modules.log().saveReplica();
-    for (Slot slot : modules.log().takeUnsavedSlots(results == null)) {
-      setSlotPosition(slot, writer.append(RecordTypes.SLOT, SLOT_CODEC.encode(slot)));
-    }
-    retainSlotsOf(replica);
+    savedSlots.save(replica, results == null);
     Map<Long, Long> silences = liveness.saveSilences();
     if (results == null
         || !results.silences().equals(silences)
         || results.results().execution().position().index()
             != modules.delivery().getExecutedSlot()) {
+      state = modules.delivery().saveState();
       results = new SavedResults(modules.saveResults(), silences);
       SavedExecution execution = results.results().execution();
       nodeLog.resolveBlocks(
           id -> execution.isResolved(id) || modules.store().findBlock(id) == null);
     }
-    renewSlots(nodeLog.renewOldBlocks(modules.store()));
-    long retainedPosition = nodeLog.getFirstBlockPosition();
-    if (!savedSlots.isEmpty()) {
-      retainedPosition = Math.min(retainedPosition, sortedSlotPositions.first());
-    }
+    savedSlots.renewRecords(nodeLog.renewOldBlocks(modules.store()));
+    long retainedPosition = Math.min(nodeLog.getFirstBlockPosition(), savedSlots.getMinPosition());
     boolean isShort = nodeLog.isCompactionDue();
     NodeSnapshot stable = snapshots.getStableSnapshot();
-    long position =
-        LongStream.of(
-                savedReplica.save(replica, retainedPosition, isShort),
-                savedState.save(modules.delivery().saveState(), retainedPosition, isShort),
-                savedResults.save(results, retainedPosition, isShort),
-                stableState.save(stable.state(), retainedPosition, isShort),
-                stableResults.save(stable.results(), retainedPosition, isShort))
-            .reduce(retainedPosition, Math::min);
+    long position = Math.min(retainedPosition, savedReplica.save(replica, retainedPosition, isShort));
+    position = Math.min(position, savedState.save(requireNonNull(state), retainedPosition, isShort));
+    position = Math.min(position, savedResults.save(results, retainedPosition, isShort));
+    position = Math.min(position, stableState.save(stable.state(), retainedPosition, isShort));
+    position = Math.min(position, stableResults.save(stable.results(), retainedPosition, isShort));
     writer.setCheckpoint(position);
     return position;
   }
@@ -143,6 +133,7 @@ public final class TakeoverLog {
    */
   public void restoreModules(Peer node, ByteBufAllocator allocator) {
     Map<Integer, Long> lastPositions = new HashMap<>();
+    TreeMap<Long, SavedSlot> slots = new TreeMap<>();
     SequencedMap<BlockId, Long> blockPositions = new LinkedHashMap<>();
     for (long position = writer.getState().checkpoint();
         position < writer.getEnd();
@@ -152,13 +143,15 @@ public final class TakeoverLog {
       if (type == RecordTypes.BLOCK) {
         blockPositions.putLast(Block.borrow(writer.read(position), allocator).getId(), position);
       } else if (type == RecordTypes.SLOT) {
-        setSlotPosition(SLOT_CODEC.decode(SavedValue.readBytes(writer, position)), position);
+        Slot slot = SLOT_CODEC.decode(SavedValue.readBytes(writer, position));
+        slots.put(slot.index(), new SavedSlot(slot, position));
       }
     }
     SavedReplica replica = savedReplica.load(lastPositions);
-    SavedState state = savedState.load(lastPositions);
+    state = savedState.load(lastPositions);
     results = savedResults.load(lastPositions);
-    retainSlotsOf(replica);
+    slots.keySet().removeIf(index -> index <= replica.base().index() || index > replica.lastIndex());
+    slots.forEach((index, saved) -> savedSlots.addRecord(index, saved.position()));
     Roster roster = state.state().createRoster(node);
     liveness.restoreSilences(results.silences(), roster);
     SavedExecution execution = results.results().execution();
@@ -179,40 +172,6 @@ public final class TakeoverLog {
     modules.restore(new NodeSnapshot(state, results.results()), roster, blocks);
     modules
         .log()
-        .restore(replica, savedSlots.values().stream().map(SavedSlot::slot).toList(), roster);
-  }
-
-  private void retainSlotsOf(SavedReplica replica) {
-    forgetSlots(savedSlots.headMap(replica.base().index(), true));
-    forgetSlots(savedSlots.tailMap(replica.lastIndex(), false));
-  }
-
-  private void forgetSlots(Map<Long, SavedSlot> slots) {
-    slots.values().forEach(saved -> sortedSlotPositions.remove(saved.position()));
-    slots.clear();
-  }
-
-  private void setSlotPosition(Slot slot, long position) {
-    Optional.ofNullable(savedSlots.put(slot.index(), new SavedSlot(slot, position)))
-        .ifPresent(previous -> sortedSlotPositions.remove(previous.position()));
-    sortedSlotPositions.add(position);
-  }
-
-  /** Appends the slots before {@code end} again, as far as there is space. */
-  private void renewSlots(long end) {
-    if (sortedSlotPositions.lower(end) == null) {
-      return;
-    }
-    for (SavedSlot saved : savedSlots.values()) {
-      if (saved.position() < end) {
-        byte[] bytes = SLOT_CODEC.encode(saved.slot());
-        long position =
-            writer.tryAppend(RecordTypes.SLOT, bytes.length, Reserve.NONE, body -> body.put(bytes));
-        if (position == NodeMemory.NO_POSITION) {
-          return;
-        }
-        setSlotPosition(saved.slot(), position);
-      }
-    }
+        .restore(replica, slots.values().stream().map(SavedSlot::slot).toList(), roster);
   }
 }

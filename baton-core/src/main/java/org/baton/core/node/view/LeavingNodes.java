@@ -75,9 +75,11 @@ public final class LeavingNodes {
 
   /** Returns the lowest epoch that one of the nodes may be in, or {@code currentEpoch}. */
   public long findMinEpoch(long currentEpoch) {
-    return entriesByNodeId.values().stream()
-        .mapToLong(Entry::reachedEpoch)
-        .reduce(currentEpoch, Math::min);
+    long minEpoch = currentEpoch;
+    for (Entry entry : entriesByNodeId.values()) {
+      minEpoch = Math.min(minEpoch, entry.reachedEpoch());
+    }
+    return minEpoch;
   }
 
   public void recordTermination(Peer member) {

@@ -90,7 +90,19 @@ class SlotLogTest {
 
     assertThat(log.getDecided()).isEqualTo(new Position(FIRST, 2));
     assertThat(log.getHeld()).isEqualTo(new Position(FIRST, 2));
-    assertThat(log.takeUnsavedSlots(true)).extracting(Slot::index).containsExactly(3L);
+    assertThat(log.takeFirstUnsavedIndex(true)).isEqualTo(3);
+    assertThat(log.getLast()).isEqualTo(new Position(SECOND, 3));
+  }
+
+  @Test
+  void compactedSlotsStillRepairAnotherLog() {
+    List<Slot> chain = createChain(FIRST, FIRST, SECOND);
+    merge(chain, 0);
+
+    chain.forEach(slot -> log.compact(slot.index()));
+
+    assertThat(log.readChain(FIRST.epoch(), 1).slots()).isEqualTo(chain);
+    assertThat(log.contains(new Position(SECOND, 2))).isFalse();
   }
 
   @Test
