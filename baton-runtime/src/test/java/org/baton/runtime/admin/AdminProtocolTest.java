@@ -28,6 +28,7 @@ import org.baton.api.SwapRequest;
 import org.baton.api.View;
 import org.baton.core.assembly.ManagedMember;
 import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.node.health.GroupLatency;
 import org.baton.core.platform.Network;
 import org.baton.runtime.admin.AdminClient.UnavailableException;
 import org.baton.runtime.admin.SwapProgress.Phase;
@@ -51,7 +52,8 @@ class AdminProtocolTest {
           List.of(),
           List.of(),
           Optional.empty(),
-          List.of());
+          List.of(),
+          GroupLatency.UNKNOWN);
   private static final SwapRequest REQUEST = SwapRequest.rollback();
 
   private final List<Thread> pollers = new ArrayList<>();
