@@ -1,13 +1,10 @@
 package org.baton.core.system;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.TreeSet;
+import java.util.ArrayList;
+import java.util.List;
 import org.baton.core.platform.Platform;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.Listener;
@@ -38,7 +35,9 @@ public final class ClockModule implements ProtocolModule, Clock {
   private final Platform platform;
   private final long slackNanos;
 
-  /** The next alarm is the last. A stack has a few dozen, and the frequent ones are near the end. */
+  /**
+   * The next alarm is the last. A stack has a few dozen, and the frequent ones are near the end.
+   */
   private final List<PendingAlarm> alarms = new ArrayList<>();
 
   private long platformNanos;

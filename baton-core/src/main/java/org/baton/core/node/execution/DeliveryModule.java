@@ -1,6 +1,5 @@
 package org.baton.core.node.execution;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -249,13 +249,11 @@ public final class DeliveryModule implements ProtocolModule, Group {
     boolean startsEpoch = slot.index() == before.epochStart().slotIndex() + 1;
     List<SlotEvent> eventsBefore = startsEpoch ? establishEpoch(before) : List.of();
     List<ExecutedSlot.DeliveredRun> runs = orderRuns(slot.runs());
-    List<SlotEvent> eventsAfter =
-        hasOnlyCredits(slot) ? List.of() : applyCommands(slot, before);
+    List<SlotEvent> eventsAfter = hasOnlyCredits(slot) ? List.of() : applyCommands(slot, before);
     GroupState state = finalState != null ? finalState : requireNonNull(current).state();
     boolean isChanged = !Objects.equals(state, before.state());
     // The first slot of an epoch shows a joiner when the state at its admission is durable.
-    boolean archivesState =
-        startsEpoch || (isChanged && needsArchiving(before.state(), state));
+    boolean archivesState = startsEpoch || (isChanged && needsArchiving(before.state(), state));
     ExecutedSlot executed =
         new ExecutedSlot(
             slot.index(),
@@ -266,7 +264,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
             slot.commands(),
             eventsAfter,
             archivesState);
-    stream.publish(new StreamRecord.Executed(executed, isChanged ? describeChange(before, state) : Optional.empty()));
+    stream.publish(
+        new StreamRecord.Executed(
+            executed, isChanged ? describeChange(before, state) : Optional.empty()));
     for (Command command : slot.commands()) {
       if (command instanceof Command.Barrier barrier
           && members.listMemberIds().contains(barrier.memberId())) {

@@ -1,6 +1,5 @@
 package org.baton.core.node.log;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.service.Lanes;
@@ -12,6 +11,7 @@ import org.baton.core.state.Command;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Round;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The agreement state of one member: its log, its promise and the votes that it has collected.

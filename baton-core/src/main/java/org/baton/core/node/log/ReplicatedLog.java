@@ -1,14 +1,11 @@
 package org.baton.core.node.log;
 
-import io.netty.util.collection.LongObjectHashMap;
-import org.baton.spi.service.BlockId;
 import static java.util.Objects.requireNonNull;
 
+import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.baton.api.Peer;
@@ -30,6 +27,7 @@ import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.service.BlockId;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Cut;
@@ -446,7 +444,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
       replica.vote();
       election.onLogChanged();
       gate.update(replica);
-      if (!repair.isExpectingDecision() && (getLastIndex() > getDecidedIndex() || holdsUncutBlocks())) {
+      if (!repair.isExpectingDecision()
+          && (getLastIndex() > getDecidedIndex() || holdsUncutBlocks())) {
         repair.expectDecision(null);
       }
     }

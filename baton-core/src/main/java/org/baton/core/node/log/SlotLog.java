@@ -1,6 +1,5 @@
 package org.baton.core.node.log;
 
-import org.baton.spi.service.Round;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.LongObjectHashMap;
@@ -15,6 +14,7 @@ import org.baton.core.state.Command;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.service.BlockId;
 import org.baton.spi.service.Cut;
+import org.baton.spi.service.Round;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -326,6 +326,8 @@ final class SlotLog {
   }
 
   private Position getPosition(long index) {
-    return index == base.index() ? base : new Position(requireNonNull(entries.get(index)).round, index);
+    return index == base.index()
+        ? base
+        : new Position(requireNonNull(entries.get(index)).round, index);
   }
 }

@@ -1,10 +1,10 @@
 package org.baton.core.node.takeover;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Objects;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
 import org.baton.spi.codec.Codec;

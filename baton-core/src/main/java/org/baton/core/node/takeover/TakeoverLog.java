@@ -1,6 +1,7 @@
 package org.baton.core.node.takeover;
 
 import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,16 +9,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.LongStream;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
-import org.baton.core.memory.Reserve;
 import org.baton.core.node.execution.SavedExecution;
 import org.baton.core.node.execution.SavedState;
 import org.baton.core.node.liveness.LivenessModule;
@@ -51,7 +48,6 @@ public final class TakeoverLog {
       Codec.of(NodeSnapshot.Results.class);
 
   record SavedResults(NodeSnapshot.Results results, Map<Long, Long> silences) {}
-
 
   private record SavedSlot(Slot slot, long position) {}
 
@@ -105,8 +101,10 @@ public final class TakeoverLog {
     long retainedPosition = Math.min(nodeLog.getFirstBlockPosition(), savedSlots.getMinPosition());
     boolean isShort = nodeLog.isCompactionDue();
     NodeSnapshot stable = snapshots.getStableSnapshot();
-    long position = Math.min(retainedPosition, savedReplica.save(replica, retainedPosition, isShort));
-    position = Math.min(position, savedState.save(requireNonNull(state), retainedPosition, isShort));
+    long position =
+        Math.min(retainedPosition, savedReplica.save(replica, retainedPosition, isShort));
+    position =
+        Math.min(position, savedState.save(requireNonNull(state), retainedPosition, isShort));
     position = Math.min(position, savedResults.save(results, retainedPosition, isShort));
     position = Math.min(position, stableState.save(stable.state(), retainedPosition, isShort));
     position = Math.min(position, stableResults.save(stable.results(), retainedPosition, isShort));
@@ -150,7 +148,9 @@ public final class TakeoverLog {
     SavedReplica replica = savedReplica.load(lastPositions);
     state = savedState.load(lastPositions);
     results = savedResults.load(lastPositions);
-    slots.keySet().removeIf(index -> index <= replica.base().index() || index > replica.lastIndex());
+    slots
+        .keySet()
+        .removeIf(index -> index <= replica.base().index() || index > replica.lastIndex());
     slots.forEach((index, saved) -> savedSlots.addRecord(index, saved.position()));
     Roster roster = state.state().createRoster(node);
     liveness.restoreSilences(results.silences(), roster);
@@ -170,8 +170,6 @@ public final class TakeoverLog {
     snapshots.setStableSnapshot(
         new NodeSnapshot(stableState.load(lastPositions), stableResults.load(lastPositions)));
     modules.restore(new NodeSnapshot(state, results.results()), roster, blocks);
-    modules
-        .log()
-        .restore(replica, slots.values().stream().map(SavedSlot::slot).toList(), roster);
+    modules.log().restore(replica, slots.values().stream().map(SavedSlot::slot).toList(), roster);
   }
 }
