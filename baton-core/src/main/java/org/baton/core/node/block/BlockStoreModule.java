@@ -1,6 +1,7 @@
 package org.baton.core.node.block;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -12,11 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.block.CompressionPolicy;
+import org.baton.core.block.PackedBlock;
 import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
 import org.baton.core.node.repair.BlockRepair;
@@ -59,6 +62,12 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   /** A smaller run compresses better, and costs fewer frames, in a block with others. */
   private static final int MIN_COMPRESSED_RUN_BYTES = SealedRun.MAX_BYTES / 2;
 
+  /** Longer than a collection, or than the ordering of a block in one zone. */
+  private static final long MIN_BACKLOG_NANOS = MILLISECONDS.toNanos(10);
+
+  /** A burst shows in the bytes before its first block is late. */
+  private static final long MIN_BACKLOG_BYTES = 2 << 20;
+
   /** Other processes free the node's log without a notification. */
   private static final long RETRY_INTERVAL_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos();
 
@@ -73,7 +82,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final Lanes.Events events;
   private final BulkChannel<BlockFrame> channel;
   private final LaneWriter writer;
+  private final CodecWorkers workers;
   private final CompressionPolicy runCompression;
+  private final PackingQueue outgoingRuns;
   private final LaneAnnouncer announcer;
   private final BlockRepair repair;
   private final RepairTail tail;
@@ -89,6 +100,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   private final ArrayDeque<StableBlock> stableBlocks = new ArrayDeque<>();
   private BlockLog blockLog = BlockLog.NONE;
+  private CompletableFuture<?> awaitedFills = CompletableFuture.allOf();
 
   /** On the leader, the writers that are leaves. No slot may wait for the route of their blocks. */
   private Set<Long> adoptedWriterIds = Set.of();
@@ -115,7 +127,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     this.multicast = context.require(ReliableMulticast.SERVICE);
     this.events = context.getNotifier(Lanes.SERVICE);
     this.channel = new BulkChannel<>(context, ChannelIds.BLOCKS, BlockFrame.class, this::onFrame);
-    this.writer = new LaneWriter(context, local, this::tryWriteBlock);
+    this.workers = new CodecWorkers(local.platform(), isLive);
+    this.writer = new LaneWriter(context, local, workers, this::tryWriteBlock);
+    this.outgoingRuns = new PackingQueue(context, workers, this::sendPackedRuns);
     this.runCompression = new CompressionPolicy(local.config().compression(), allocator);
     var announcements =
         new Channel<>(
@@ -158,11 +172,14 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     Block wrapped = Block.wrap(self.id(), runs, batch.getTimestampMicros(), allocator);
     if (writerPeer.equals(self)) {
       writer.append(wrapped);
+    } else if (isLeaf || wrapped.getByteCount() >= MIN_COMPRESSED_RUN_BYTES) {
+      outgoingRuns.addTask(
+          wrapped.getByteCount(),
+          () -> runCompression.packBlock(wrapped),
+          packed -> sendRuns(writerPeer, packed.block()));
     } else {
-      boolean isUplinkBusy = isLeaf || wrapped.getByteCount() >= MIN_COMPRESSED_RUN_BYTES;
-      Block sent = isUplinkBusy ? runCompression.compressIfSmaller(wrapped) : wrapped;
-      channel.send(List.of(writerPeer), new BlockFrame.Append(), sent.getBytes());
-      sent.release();
+      sendRuns(writerPeer, wrapped);
+      wrapped.release();
     }
   }
 
@@ -212,6 +229,13 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public boolean contains(BlockId id) {
     Lane lane = lanes.get(id.writerId());
     return lane != null && !lane.isMissing(id.sequence());
+  }
+
+  @Override
+  public boolean hasLaneBacklog() {
+    Lane.Entry oldest = findEntry(new BlockId(self.id(), getOrderedPosition(self.id()) + 1));
+    return unorderedOwnBytes + writer.getWaitingBytes() > MIN_BACKLOG_BYTES
+        || (oldest != null && clock.getNanos() - oldest.storedNanos > MIN_BACKLOG_NANOS);
   }
 
   @Override
@@ -306,6 +330,14 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       if (last.writerId() != self.id()) {
         requireNonNull(lanes.get(last.writerId())).collectUnloggedBlocks(last.sequence(), blocks);
       }
+    }
+    CompletableFuture<?> fills = blockLog.prepareBlocks(blocks, workers::getExecutor);
+    if (!fills.isDone()) {
+      if (awaitedFills.isDone()) {
+        awaitedFills = fills;
+        workers.fireWhenDone(fills, retryTimer);
+      }
+      return false;
     }
     if (!blockLog.tryAddBlocks(blocks)) {
       retryTimer.scheduleIfIdle(RETRY_INTERVAL_NANOS);
@@ -462,6 +494,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   /** Frees every block. The store must receive no further calls. */
   public void close() {
     writer.close();
+    outgoingRuns.close();
     releaseStableBlocks(Long.MAX_VALUE);
     tail.restartAt(0);
     List.copyOf(lanes.values()).forEach(lane -> closeLane(lane, 0));
@@ -581,18 +614,29 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     channel.send(destinations, header, entry.block.getBytes());
   }
 
+  /** Returns true. */
+  private boolean sendRuns(Peer writerPeer, Block runs) {
+    channel.send(List.of(writerPeer), new BlockFrame.Append(), runs.getBytes());
+    return true;
+  }
+
+  private void sendPackedRuns() {
+    outgoingRuns.passResults();
+  }
+
   private void retryRefusedBlocks() {
     events.onBlocksHeld();
     writer.writeWaitingBlocks();
   }
 
   /** A successor must not give the sequence of a block that was sent to another one. */
-  private boolean tryWriteBlock(Block block) {
-    if (!blockLog.tryAddOwnBlock(block, unorderedOwnBytes)) {
+  private boolean tryWriteBlock(PackedBlock packed) {
+    if (!blockLog.tryAddOwnBlock(packed, unorderedOwnBytes)) {
       retryTimer.scheduleIfIdle(RETRY_INTERVAL_NANOS);
       return false;
     }
-    onWritten(block);
+    packed.block().retain();
+    onWritten(packed.block());
     return true;
   }
 
@@ -606,6 +650,10 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private Lane.Entry storeFrame(Lane lane, ByteBuf body) {
     Lane.Entry entry = store(lane, Block.parse(body));
     receivedCount++;
+    Block block = entry.block;
+    if (block.getId().sequence() <= lane.getHeldPosition()) {
+      blockLog.prefetchBlock(block, workers.getExecutor(block.getUncompressedByteCount()));
+    }
     return entry;
   }
 
