@@ -2,11 +2,10 @@ package org.baton.core.node.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.baton.api.Peer;
@@ -28,6 +27,7 @@ import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.service.BlockId;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Cut;
@@ -62,7 +62,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   private final TurnBudget budget;
   private final Timer holdTimer;
   private final ArrayDeque<Deferred> futureMessages = new ArrayDeque<>();
-  private final Map<Long, Long> sentDecisions = new HashMap<>();
+  private final LongObjectHashMap<Long> sentDecisions = new LongObjectHashMap<>();
   private @Nullable Replica replica;
   private long turnHeldBytes;
 
@@ -107,10 +107,12 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   @Override
   public void sendSlot(long slotIndex, List<Peer> destinations, boolean isRelayRequested) {
     SlotLog log = getReplica().getLog();
-    Slot slot = log.find(slotIndex);
-    if (slot != null && !destinations.isEmpty()) {
-      destinations.forEach(
-          destination -> sentDecisions.put(destination.id(), log.getDecidedIndex()));
+    Slot slot = destinations.isEmpty() ? null : log.find(slotIndex);
+    if (slot != null) {
+      Long decidedIndex = log.getDecidedIndex();
+      for (Peer destination : destinations) {
+        sentDecisions.put(destination.id(), decidedIndex);
+      }
       channel.send(destinations, new LogMessage.Push(slot, log.getDecided(), isRelayRequested));
     }
   }
@@ -303,9 +305,14 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     return getReplica().save();
   }
 
-  /** See {@link SlotLog#takeUnsavedSlots}. */
-  public List<Slot> takeUnsavedSlots(boolean includesSaved) {
-    return getReplica().getLog().takeUnsavedSlots(includesSaved);
+  /** See {@link SlotLog#takeFirstUnsavedIndex}. */
+  public long takeFirstUnsavedIndex(boolean includesSaved) {
+    return getReplica().getLog().takeFirstUnsavedIndex(includesSaved);
+  }
+
+  /** See {@link SlotLog#getBytes}. */
+  public byte[] getSlotBytes(long slotIndex) {
+    return getReplica().getLog().getBytes(slotIndex);
   }
 
   /** Continues a predecessor's log. {@link #resume} follows once all modules know the state. */
@@ -437,7 +444,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
       replica.vote();
       election.onLogChanged();
       gate.update(replica);
-      if (getLastIndex() > getDecidedIndex() || holdsUncutBlocks()) {
+      if (!repair.isExpectingDecision()
+          && (getLastIndex() > getDecidedIndex() || holdsUncutBlocks())) {
         repair.expectDecision(null);
       }
     }
@@ -445,8 +453,12 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
 
   private boolean holdsUncutBlocks() {
     SlotLog log = getReplica().getLog();
-    return lanes.getHeldCut().lastBlocks().stream()
-        .anyMatch(last -> last.sequence() > log.getCutPosition(last.writerId()));
+    for (BlockId last : lanes.getHeldCut().lastBlocks()) {
+      if (last.sequence() > log.getCutPosition(last.writerId())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<Peer> selectOthers(List<Peer> destinations, Predicate<Peer> needsMessage) {
