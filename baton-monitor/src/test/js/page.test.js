@@ -37,6 +37,7 @@ test("shows a live swap, with names as text and without errors", async () => {
     waitForText("#graph g", "phi-accrual (trial)"),
     waitForText("#throughput .marker", "phi-accrual"),
     waitForText("#latency-value", /p99 \d/),
+    waitForText("#stage-rows tr", /total.*ms on /),
     waitForText("#grid .cell", "<img src=x>"),
     waitForText("#events td", "joined: <img src=x>"),
   ]);
@@ -69,6 +70,18 @@ test("fits 400 members on the screen, and lists the unhealthy one first", async 
   await waitForText("#member-rows tr:first-child", "gateway-399");
   await page.getByLabel("Filter members").fill("GATEWAY-12");
   assert.equal(await page.locator("#grid .cell:not(.excluded)").count(), 11);
+});
+
+test("does not call a group with a delay healthy", async () => {
+  /** @type {PageState} */
+  const state = await (await fetch(`${url}state`)).json();
+  state.unready_cause = null;
+  state.report.diagnostics.members = [];
+  state.report.diagnostics.latency.causes = [{ description: "sync: 25.0 of 32.0 ms" }];
+  await page.route("**/state", (route) => route.fulfill({ json: state }));
+
+  await waitForText("#verdict", "messages are delayed");
+  await waitForText("#latency-causes", "sync: 25.0 of 32.0 ms");
 });
 
 test("marks its data as stale when the member stops answering", async () => {

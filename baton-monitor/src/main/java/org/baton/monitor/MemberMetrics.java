@@ -196,12 +196,21 @@ final class MemberMetrics {
   }
 
   private void addLatency(Peer self, GroupLatency latency) {
-    addInfo(
-        "delays_messages",
-        "1 for each cause of a delay in which 'baton latency' names this member's host.",
-        latency.causes().stream()
-            .filter(it -> it.hosts().contains(self.host()))
-            .map(it -> Labels.of("cause", formatLabel(it.kind()), "stage", it.stage().getLabel())));
+    var delays =
+        GaugeSnapshot.builder()
+            .name(PREFIX + "delays_messages")
+            .help("1 if 'baton latency' names this member's host for this cause.");
+    for (GroupLatency.Kind kind : GroupLatency.Kind.values()) {
+      boolean isNamed =
+          latency.causes().stream()
+              .anyMatch(it -> it.kind() == kind && it.hosts().contains(self.host()));
+      delays.dataPoint(
+          GaugeDataPointSnapshot.builder()
+              .labels(groupLabels.add("cause", formatLabel(kind)))
+              .value(isNamed ? 1 : 0)
+              .build());
+    }
+    snapshots.add(delays.build());
     latency.hosts().stream()
         .findFirst()
         .ifPresent(

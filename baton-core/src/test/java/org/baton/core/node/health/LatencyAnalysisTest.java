@@ -70,8 +70,8 @@ class LatencyAnalysisTest {
   void writesOfAStarvedHostDoNotBlameItsDisk() {
     var latencies = createNode(0, 100, Map.of(Stage.SYNC, 25, Stage.ARCHIVE_WRITE, 18)).latencies();
     List<NodeSample> nodes = createNodes(3, Map.of(Stage.SYNC, 25));
-    nodes.set(0, new NodeSample(0, "h0", latencies, 0, 0, true));
+    nodes.set(0, new NodeSample(0, "h0", latencies, 0, 16_000_000, true));
 
-    assertThat(describeCauses(nodes)).singleElement().asString().endsWith("overloaded host: h0");
+    assertThat(describeCauses(nodes)).singleElement().asString().endsWith("of 16.0 ms on a slow host: h0");
   }
 }
