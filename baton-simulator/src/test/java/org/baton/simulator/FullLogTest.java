@@ -1,0 +1,128 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.baton.core.platform.Network;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Simulation;
+import org.junit.jupiter.api.Test;
+
+/** A full log only makes senders wait. A smaller log stands for the pins of stopped processes. */
+final class FullLogTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final long LOG_BYTES = 1536 << 10;
+
+  /** Together, the held runs are smaller than one block can be, and larger than the logs. */
+  @Test
+  void runsThatWaitForLostPredecessorsDoNotFillTheLogs() {
+    assertPasses(
+        ClusterSettings.of(48).withHostCount(16),
+        cluster -> {
+          List<SimulatedMember> senders = cluster.listActive().subList(0, 16);
+          // The leader's log can hold each of its slots.
+          cluster.getMembers().subList(1, 16).forEach(it -> setLogBytes(cluster, it, LOG_BYTES));
+          cluster.runFor(Duration.ofMillis(500));
+          var network = cluster.getWorld().getNetwork();
+          network.setConditions(SharedMemoryScripts.FAST_NETWORK);
+          network.setInterceptor(
+              it -> it.priority() == Network.Priority.BULK && it.body().length < 1000 ? Scripts.dropFrame(it) : it);
+          senders.forEach(it -> it.send(new byte[10]));
+          cluster.runFor(Duration.ofMillis(3));
+          senders.forEach(it -> it.send(new byte[130_000]));
+          cluster.runFor(Duration.ofMillis(20));
+
+          network.setInterceptor(it -> it);
+
+          awaitAcceptance(cluster, senders, 2);
+        });
+  }
+
+  /** The other nodes still have the slot in their tails, so none of them offers a snapshot. */
+  @Test
+  void nodeWhoseLogCannotHoldADecidedSlotSkipsItAndCompletesAMajority() {
+    Outcome outcome =
+        assertPasses(
+            ClusterSettings.of(6).withHostCount(3),
+            cluster -> {
+              List<SimulatedMember> laggards = SharedMemoryScripts.listMembers(cluster, 2, 5);
+              SimulatedMember sender = cluster.getMembers().getFirst();
+              cluster.getFaults().partition(laggards, false, Duration.ofMillis(600));
+              setLogBytes(cluster, laggards.getFirst(), LOG_BYTES / 2);
+              sender.send(new byte[800_000]);
+              cluster.runFor(Duration.ofMillis(600));
+
+              SharedMemoryScripts.listMembers(cluster, 1, 4)
+                  .forEach(it -> cluster.getFaults().crash(it, true));
+              sender.send(new byte[10]);
+
+              awaitAcceptance(cluster, List.of(sender), 2);
+              Scripts.awaitCondition(
+                  cluster,
+                  () -> laggards.stream().allMatch(it -> it.getApplication().getLastIndex() == 2),
+                  TIMEOUT);
+            });
+
+    assertThat(outcome.totals().get("protocol", "node_skips")).isPositive();
+  }
+
+  /**
+   * The log is freed from its start, where the blocks are that wait for the disks. The members pin
+   * those, so their copies free nothing. The crashed node keeps them from becoming stable.
+   */
+  @Test
+  void logWithAThirdOfUndurableBlocksOutlastsHungDisks() {
+    assertPasses(
+        ClusterSettings.of(5).withHostCount(3).withArchive(new ClusterSettings.Archive(3, 1 << 30)),
+        cluster -> {
+          List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1, 3, 4);
+          Duration stall = Duration.ofMinutes(2);
+          int messageCount = 20;
+          setLogBytes(cluster, senders.getFirst(), 2 << 20);
+          senders.forEach(it -> it.send(new byte[10]));
+          cluster.runFor(Duration.ofMillis(500));
+          cluster.getMembers().forEach(it -> cluster.getFaults().hangDisk(it, stall));
+          cluster.getFaults().crash(cluster.getMembers().get(2), true);
+
+          for (int index = 0; index < messageCount; index++) {
+            senders.forEach(it -> it.send(new byte[20_000]));
+            cluster.runFor(Duration.ofMillis(2));
+          }
+          cluster.runFor(stall);
+
+          awaitAcceptance(cluster, senders, messageCount + 1);
+        });
+  }
+
+  private static void setLogBytes(Cluster cluster, SimulatedMember member, long byteCount) {
+    cluster
+        .getWorld()
+        .findNode(member.getSelf().id())
+        .ifPresent(node -> node.setLogCapacityBytes(byteCount));
+  }
+
+  private static void awaitAcceptance(
+      Cluster cluster, List<SimulatedMember> senders, long sequence) {
+    Scripts.awaitCondition(
+        cluster,
+        () -> senders.stream().allMatch(it -> it.getAcceptedSequence() == sequence),
+        TIMEOUT);
+  }
+
+  private static Outcome assertPasses(ClusterSettings settings, Consumer<Cluster> script) {
+    Outcome outcome =
+        new Simulation(1, settings, Boolean.getBoolean("baton.trace") ? System.out::println : null)
+            .run(
+                cluster -> {
+                  cluster.forbidEvictions();
+                  script.accept(cluster);
+                });
+    assertThat(outcome.violations()).isEmpty();
+    return outcome;
+  }
+}
