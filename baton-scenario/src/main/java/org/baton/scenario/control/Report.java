@@ -6,6 +6,8 @@ import java.util.Map;
 import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
+import org.baton.core.latency.LatencyHistogram;
+import org.baton.core.latency.Stage;
 import org.baton.scenario.report.RunRecord;
 
 /**
@@ -62,6 +64,9 @@ public sealed interface Report {
       List<Integer> archiveIndexes,
       boolean isDelegate)
       implements Report {}
+
+  /** The histograms are cumulative. */
+  record Stages(long timeNanos, Map<Stage, LatencyHistogram> histograms) implements Report {}
 
   record Resources(RunRecord.ResourceSample sample) implements Report {}
 
