@@ -40,6 +40,7 @@ final class FullLogTest {
           network.setInterceptor(it -> it);
 
           awaitAcceptance(cluster, senders, 2);
+          System.out.println("XX " + cluster.sumCounter("node_memory_shortages") + " " + cluster.sumCounter("recoveries_opened")+ " " + cluster.getWorld().getNanos());
         });
   }
 

@@ -51,9 +51,9 @@ public final class Window {
     idleCost = (double) Math.max(MIN_COST, voterCount * idleCostPerVoter);
   }
 
-  /** Every node holds the whole window, beside the slots that are not stable yet. */
-  public void setRetentionBytes(long retentionBytes) {
-    maxCost = retentionBytes / 2;
+  /** Every node must be able to hold the whole window. */
+  public void setMaxCost(long cost) {
+    maxCost = cost;
   }
 
   public void recordDurable(long index, long nowNanos) {

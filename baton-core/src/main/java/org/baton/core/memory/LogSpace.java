@@ -30,6 +30,14 @@ public record LogSpace(long totalBytes, long usableBytes, long freeBytes) {
     return usableBytes / 8;
   }
 
+  /**
+   * Returns the length of the log after which a block is appended again. Members may pin all
+   * undurable blocks, so the copies of those must fit before the log is short.
+   */
+  public long getRenewalBytes() {
+    return usableBytes / 2;
+  }
+
   /** Returns the size of the further blocks that leave space for a compaction. */
   public long getWritableBytes() {
     return freeBytes - Math.min(COMPACTION_BYTES, usableBytes / 8);

@@ -30,10 +30,10 @@ public interface Group {
   boolean isMemoryLimited();
 
   /**
-   * Returns the size of the blocks with runs that wait for a predecessor, as far as a slot that
-   * {@linkplain #isMemoryLimited is limited} drops them.
+   * Returns the size of the blocks with runs that wait for a predecessor. A slot drops those runs if
+   * it {@linkplain #isMemoryLimited is limited} and orders no block.
    */
-  long countExcessHeldBytes();
+  long countHeldBytes();
 
   /** Returns the index of the last message that was ordered. */
   long getOrderedIndex();

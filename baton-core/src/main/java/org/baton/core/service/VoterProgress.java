@@ -6,7 +6,7 @@ package org.baton.core.service;
  * @param consumedSlot {@code executedSlot}, if its application has consumed all durable slots
  * @param executedSlot the last slot that its node has executed
  * @param retainedBytes the size of the blocks that its node holds
- * @param retentionBytes how much its node can hold of the slots that are not durable
+ * @param maxWindowBytes how much its node can hold of the messages beyond the pace
  */
 public record VoterProgress(
     long consumedSlot,
@@ -14,5 +14,5 @@ public record VoterProgress(
     long snapshotDelayNanos,
     long executedSlot,
     long retainedBytes,
-    long retentionBytes,
+    long maxWindowBytes,
     boolean hasLostGap) {}

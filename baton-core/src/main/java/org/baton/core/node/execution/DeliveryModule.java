@@ -50,8 +50,6 @@ import org.slf4j.Logger;
 public final class DeliveryModule implements ProtocolModule, Group {
   private static final Logger LOG = PlainTextLogger.getLogger(DeliveryModule.class);
 
-  /** More held runs than this could occupy the memory that their predecessors wait for. */
-  private static final long MAX_HELD_BYTES_IN_SHORTAGE = 2 << 20;
 
   /** A block that no slot after {@code slotIndex} refers to. */
   private record ResolvedBlock(long slotIndex, BlockId id) {}
@@ -148,8 +146,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
   }
 
   @Override
-  public long countExcessHeldBytes() {
-    return Math.max(filter.countHeldBytes() - MAX_HELD_BYTES_IN_SHORTAGE, 0);
+  public long countHeldBytes() {
+    return filter.countHeldBytes();
   }
 
   /** Tells whether this node has entered the group, and has not executed its removal. */
@@ -328,7 +326,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private List<ExecutedSlot.DeliveredRun> orderRuns(RunSequence sequence) {
     Cut cut = sequence.cut();
     if (cut.lastBlocks().isEmpty()) {
-      if (sequence.isMemoryLimited() && countExcessHeldBytes() > 0) {
+      if (sequence.isMemoryLimited()) {
+        // They may occupy the memory that their predecessors wait for.
         filter.dropHeldRuns();
       }
       return List.of();

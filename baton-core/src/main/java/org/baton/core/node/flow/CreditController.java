@@ -63,8 +63,8 @@ final class CreditController {
     pace.setSnapshotTakers(memberIds);
   }
 
-  void setRetentionBytes(long retentionBytes) {
-    window.setRetentionBytes(retentionBytes);
+  void setMaxWindow(long cost) {
+    window.setMaxCost(cost);
   }
 
   void recordExecuted(long firstIndex, long lastIndex, long byteCount, long nowNanos) {

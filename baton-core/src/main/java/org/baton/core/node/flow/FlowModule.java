@@ -205,7 +205,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     if (isLeader()) {
       controller.setAwaitedVoters(assessment.awaitedIds());
       controller.setSnapshotTakers(lagPolicy.collectSnapshotTakerIds(nowNanos));
-      controller.setRetentionBytes(lagPolicy.getRetentionBytes());
+      controller.setMaxWindow(lagPolicy.getMaxWindowBytes());
       scheduleRun(false);
       if (credit.isOverloaded() && ++overloadedCheckpointCount % CHECKPOINTS_PER_LOG_LINE == 0) {
         LOG.info(

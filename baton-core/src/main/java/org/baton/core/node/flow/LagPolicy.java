@@ -78,7 +78,7 @@ final class LagPolicy {
   /** What the keepers of a memory-only group retain, if their setting is this member's. */
   private final long historyBytes;
 
-  private long retentionBytes = Long.MAX_VALUE;
+  private long maxWindowBytes = Long.MAX_VALUE;
 
   /** When the log was last stalled, or most voters lagged. Lag until then evicts nobody. */
   private long groupLagNanos = Long.MIN_VALUE / 2;
@@ -133,8 +133,8 @@ final class LagPolicy {
   }
 
   /** Returns the lowest limit among the voters, as of the last assessment. */
-  long getRetentionBytes() {
-    return retentionBytes;
+  long getMaxWindowBytes() {
+    return maxWindowBytes;
   }
 
   /** Returns the voters whose recent reports show a running snapshot that is not overdue. */
@@ -164,9 +164,9 @@ final class LagPolicy {
    */
   Assessment assessVoters(boolean isOverloaded, long nowNanos) {
     voters.values().removeIf(voter -> nowNanos - voter.reportNanos > MIN_EVICTION_LAG_NANOS);
-    retentionBytes =
+    maxWindowBytes =
         voters.values().stream()
-            .mapToLong(it -> it.report.retentionBytes())
+            .mapToLong(it -> it.report.maxWindowBytes())
             .min()
             .orElse(Long.MAX_VALUE);
     List<Removal> removals = new ArrayList<>();

@@ -85,7 +85,7 @@ public final class UndurableLimit implements Group.Events {
     long byteCount = limitBytes;
     if (byteCount < Long.MAX_VALUE) {
       boolean isStalled = group.getExecutedSlot() - durableSlot > MAX_UNDURABLE_SLOT_COUNT;
-      byteCount = isStalled ? 0 : byteCount - controlBytes - group.countExcessHeldBytes();
+      byteCount = isStalled ? 0 : byteCount - controlBytes - group.countHeldBytes();
     }
 
     log.limitOrdering(LIMIT_ID, durableSlot, byteCount);

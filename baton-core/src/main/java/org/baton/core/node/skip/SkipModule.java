@@ -1,5 +1,7 @@
 package org.baton.core.node.skip;
 
+import org.baton.core.node.log.ReplicatedLog;
+import org.baton.core.node.block.BlockStoreModule;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -76,7 +78,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     this.stream = context.require(NodeStream.SERVICE);
     this.members = context.require(NodeMembers.SERVICE);
     this.modules = modules;
-    this.transfer = new SnapshotTransfer(context, modules.store().getTail(), new OwnSnapshot());
+    this.transfer = new SnapshotTransfer(context, modules.store().getTail(), new LocalNode());
     this.logBytes = logBytes;
     this.skipCount = local.counters().register("node_skips");
     context.subscribe(Group.SERVICE, this);
@@ -251,7 +253,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   }
 
   /** A learner's first snapshot need not be stable. It is promoted only once it is. */
-  private final class OwnSnapshot implements SnapshotTransfer.Source {
+  private final class LocalNode implements SnapshotTransfer.LocalNode {
     @Override
     public long getOfferedSlot() {
       return isVoter && !snapshots.isEmpty() ? getStableSnapshot().getSlotIndex() : 0;
@@ -265,6 +267,16 @@ public final class SkipModule implements ProtocolModule, Group.Events {
           snapshot.results().execution().filter().openBlocks().stream()
               .map(open -> ByteBufUtil.getBytes(modules.store().getBlock(open.id()).getBytes()))
               .toList());
+    }
+
+    @Override
+    public boolean isNextSlotRefused() {
+      ReplicatedLog log = modules.log();
+      BlockStoreModule store = modules.store();
+      return log.getHeldIndex() < log.getDecidedIndex()
+          && log.getHeldIndex() == modules.delivery().getExecutedSlot()
+          && log.getCut(log.getHeldIndex() + 1).lastBlocks().stream()
+              .allMatch(last -> store.getHeldPosition(last.writerId()) >= last.sequence());
     }
   }
 }

@@ -64,12 +64,15 @@ final class SnapshotTransfer {
 
   record Part(long slotIndex, int offset, int totalBytes, byte[] bytes) implements Message {}
 
-  /** This node, as a source of snapshots. */
-  interface Source {
+  /** This node, as a source and a receiver of snapshots. */
+  interface LocalNode {
     /** Returns the slot of the snapshot that other nodes may skip to, or 0. */
     long getOfferedSlot();
 
     Content readOfferedContent();
+
+    /** Tells whether the next slot is decided, and lacks nothing but space in the node's log. */
+    boolean isNextSlotRefused();
   }
 
   /** An encoded {@link Content}, of which another node has yet to request a part. */
@@ -91,7 +94,7 @@ final class SnapshotTransfer {
   private final Group group;
   private final GroupLog log;
   private final RepairTail tail;
-  private final Source ownSnapshot;
+  private final LocalNode node;
   private final Channel<Message> channel;
   private final PullScheduler scheduler;
   private final Timer uploadTimer;
@@ -108,14 +111,15 @@ final class SnapshotTransfer {
   private long missedSlot = -1;
   private long missNanos;
   private long hitSlot = -1;
+  private long refusedSlot;
   private int queryCount;
 
-  SnapshotTransfer(ModuleContext context, RepairTail tail, Source ownSnapshot) {
+  SnapshotTransfer(ModuleContext context, RepairTail tail, LocalNode node) {
     this.clock = context.require(Clock.SERVICE);
     this.group = context.require(Group.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.tail = tail;
-    this.ownSnapshot = ownSnapshot;
+    this.node = node;
     this.channel =
         new Channel<>(context, ChannelIds.NODE_SNAPSHOTS, Message.class, this::onMessage);
     this.scheduler = new PullScheduler(context, TIMING::getHeartbeatIntervalNanos);
@@ -140,8 +144,8 @@ final class SnapshotTransfer {
     scheduler.schedulePull(pull, TIMING.getStallTimeoutNanos());
   }
 
-  void recordRunningSource(Peer node) {
-    runningSource = node;
+  void recordRunningSource(Peer source) {
+    runningSource = source;
   }
 
   @Nullable Content pollReceivedContent() {
@@ -171,8 +175,12 @@ final class SnapshotTransfer {
       source = runningSource;
       runningSource = null;
     }
-    channel.send(
-        source, new Query(executedSlot, requireNonNull(roster).getRank(source.id()) >= 0, false));
+    // Members usually free the log between two queries.
+    long previousRefusedSlot = refusedSlot;
+    refusedSlot = node.isNextSlotRefused() ? executedSlot + 1 : 0;
+    boolean isForced = refusedSlot > 0 && refusedSlot == previousRefusedSlot;
+    boolean canRepair = requireNonNull(roster).getRank(source.id()) >= 0;
+    channel.send(source, new Query(executedSlot, canRepair, isForced));
   }
 
   private void requestNextPart(Download current) {
@@ -212,13 +220,13 @@ final class SnapshotTransfer {
   }
 
   private void onQuery(Peer requester, Query query) {
-    long slotIndex = ownSnapshot.getOfferedSlot();
+    long slotIndex = node.getOfferedSlot();
     if (query.executedSlot() >= slotIndex) {
       return;
     }
     boolean isBeforeTail = query.executedSlot() < tail.getStartSlot();
     if (query.isForced() || (isBeforeTail && tail.isFull())) {
-      var upload = new Upload(slotIndex, CONTENT_CODEC.encode(ownSnapshot.readOfferedContent()));
+      var upload = new Upload(slotIndex, CONTENT_CODEC.encode(node.readOfferedContent()));
       sendPart(requester, upload, 0);
     } else if (isBeforeTail || !query.canRepair()) {
       channel.send(requester, new Miss(query.executedSlot()));

@@ -215,14 +215,13 @@ public final class NodeLog implements BlockLog {
    * majority would otherwise retain all later records, and extend every member's pins.
    */
   public long renewOldBlocks(BlockStoreModule store) {
-    if (isTruncationDue) {
-      renewBlocks(unresolvedPositions, writer.getEnd() - space.getReclaimedBytes(), store);
-    }
-    if (!isCompactionDue()) {
+    if (!isTruncationDue) {
       return 0;
     }
-    renewBlocks(blockPositions, getReclaimedEnd(), store);
-    return Math.min(getReclaimedEnd(), getFirstBlockPosition());
+    renewBlocks(unresolvedPositions, writer.getEnd() - space.getReclaimedBytes(), store);
+    long end = Math.max(writer.getEnd() - space.getRenewalBytes(), isShort ? getReclaimedEnd() : 0);
+    renewBlocks(blockPositions, end, store);
+    return Math.min(end, getFirstBlockPosition());
   }
 
   /**
@@ -320,7 +319,7 @@ public final class NodeLog implements BlockLog {
             .mapToLong(Block::getSharedByteCount)
             .sum();
     long otherBytes = writer.getEnd() - getFirstPosition(positions) - blockBytes;
-    if (otherBytes < Math.max(memory.getChunkBytes(), blockBytes / 4)) {
+    if (otherBytes < Math.max(memory.getChunkBytes(), Math.min(blockBytes, space.freeBytes()) / 4)) {
       return;
     }
     long maxEnd = writer.getEnd() + MAX_COPIED_BYTES_PER_TURN;
