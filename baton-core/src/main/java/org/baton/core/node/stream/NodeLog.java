@@ -56,6 +56,9 @@ public final class NodeLog implements BlockLog {
   private boolean isTruncationDue;
   private long truncatedEnd;
 
+  /** The blocks before this position are being appended again. */
+  private long renewalEnd;
+
   /** The log's checkpoint at the last tick. */
   private long tickPosition;
 
@@ -218,10 +221,17 @@ public final class NodeLog implements BlockLog {
     if (!isTruncationDue) {
       return 0;
     }
-    renewBlocks(unresolvedPositions, writer.getEnd() - space.getReclaimedBytes(), store);
+    long unresolvedEnd = writer.getEnd() - space.getReclaimedBytes();
+    if (isRenewalDue(unresolvedPositions, unresolvedEnd, store)) {
+      renewBlocks(unresolvedPositions, unresolvedEnd, store);
+    }
     long end = Math.max(writer.getEnd() - space.getRenewalBytes(), isShort ? getReclaimedEnd() : 0);
-    renewBlocks(blockPositions, end, store);
-    return Math.min(end, getFirstBlockPosition());
+    if (getFirstBlockPosition() >= renewalEnd && isRenewalDue(blockPositions, end, store)) {
+      // The records to be freed follow the blocks, so renewing only the oldest would gain nothing.
+      renewalEnd = writer.getEnd();
+    }
+    renewBlocks(blockPositions, renewalEnd, store);
+    return Math.min(Math.max(end, renewalEnd), getFirstBlockPosition());
   }
 
   /**
@@ -305,13 +315,11 @@ public final class NodeLog implements BlockLog {
     return Math.min(writer.getState().start() + space.getReclaimedBytes(), writer.getState().end());
   }
 
-  /**
-   * Copies the blocks before {@code end}, if the other records between all of them are worth it.
-   */
-  private void renewBlocks(
+  /** Tells whether a block precedes {@code end}, and the records between all are worth copies. */
+  private boolean isRenewalDue(
       SequencedMap<BlockId, Long> positions, long end, BlockStoreModule store) {
     if (getFirstPosition(positions) >= end) {
-      return;
+      return false;
     }
     long blockBytes =
         positions.keySet().stream()
@@ -319,9 +327,12 @@ public final class NodeLog implements BlockLog {
             .mapToLong(Block::getSharedByteCount)
             .sum();
     long otherBytes = writer.getEnd() - getFirstPosition(positions) - blockBytes;
-    if (otherBytes < Math.max(memory.getChunkBytes(), Math.min(blockBytes, space.freeBytes()) / 4)) {
-      return;
-    }
+    return otherBytes
+        >= Math.max(memory.getChunkBytes(), Math.min(blockBytes / 4, space.freeBytes() / 2));
+  }
+
+  private void renewBlocks(
+      SequencedMap<BlockId, Long> positions, long end, BlockStoreModule store) {
     long maxEnd = writer.getEnd() + MAX_COPIED_BYTES_PER_TURN;
     while (getFirstPosition(positions) < end && writer.getEnd() < maxEnd) {
       BlockId id = positions.firstEntry().getKey();
