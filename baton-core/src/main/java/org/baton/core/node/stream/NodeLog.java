@@ -1,5 +1,6 @@
 package org.baton.core.node.stream;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -221,16 +222,19 @@ public final class NodeLog implements BlockLog {
     if (!isTruncationDue) {
       return 0;
     }
-    long unresolvedEnd = writer.getEnd() - space.getReclaimedBytes();
-    if (isRenewalDue(unresolvedPositions, unresolvedEnd, store)) {
-      renewBlocks(unresolvedPositions, unresolvedEnd, store);
-    }
     long end = Math.max(writer.getEnd() - space.getRenewalBytes(), isShort ? getReclaimedEnd() : 0);
     if (getFirstBlockPosition() >= renewalEnd && isRenewalDue(blockPositions, end, store)) {
       // The records to be freed follow the blocks, so renewing only the oldest would gain nothing.
       renewalEnd = writer.getEnd();
     }
-    renewBlocks(blockPositions, renewalEnd, store);
+    long unresolvedEnd = writer.getEnd() - space.getReclaimedBytes();
+    if (getFirstBlockPosition() < renewalEnd) {
+      renewBlocks(blockPositions, renewalEnd, store);
+    } else if (isRenewalDue(unresolvedPositions, unresolvedEnd, store)
+        && hasSpace(countBytes(unresolvedPositions, store))) {
+      // These copies free nothing if other blocks precede them.
+      renewBlocks(unresolvedPositions, unresolvedEnd, store);
+    }
     return Math.min(Math.max(end, renewalEnd), getFirstBlockPosition());
   }
 
@@ -321,14 +325,17 @@ public final class NodeLog implements BlockLog {
     if (getFirstPosition(positions) >= end) {
       return false;
     }
-    long blockBytes =
-        positions.keySet().stream()
-            .flatMap(id -> Stream.ofNullable(store.findBlock(id)))
-            .mapToLong(Block::getSharedByteCount)
-            .sum();
+    long blockBytes = countBytes(positions, store);
     long otherBytes = writer.getEnd() - getFirstPosition(positions) - blockBytes;
     return otherBytes
         >= Math.max(memory.getChunkBytes(), Math.min(blockBytes / 4, space.freeBytes() / 2));
+  }
+
+  private static long countBytes(Map<BlockId, Long> positions, BlockStoreModule store) {
+    return         positions.keySet().stream()
+            .flatMap(id -> Stream.ofNullable(store.findBlock(id)))
+            .mapToLong(Block::getSharedByteCount)
+            .sum();
   }
 
   private void renewBlocks(
