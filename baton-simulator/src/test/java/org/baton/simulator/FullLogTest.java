@@ -82,7 +82,7 @@ final class FullLogTest {
         ClusterSettings.of(5).withHostCount(3).withArchive(new ClusterSettings.Archive(3, 1 << 30)),
         cluster -> {
           List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1, 3, 4);
-          Duration stall = Duration.ofMinutes(2);
+          Duration stall = Duration.ofMinutes(1);
           int messageCount = 20;
           setLogBytes(cluster, senders.getFirst(), 2 << 20);
           senders.forEach(it -> it.send(new byte[10]));

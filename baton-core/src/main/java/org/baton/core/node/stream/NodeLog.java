@@ -353,6 +353,10 @@ public final class NodeLog implements BlockLog {
       if (block == null || isResolved) {
         unresolvedPositions.remove(id);
       }
+      if (!hasSpace(1)) {
+        // The slots before the next block need copies too, and only a commit frees the originals.
+        return;
+      }
     }
   }
 
