@@ -83,7 +83,7 @@ final class FullLogTest {
         cluster -> {
           List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1, 3, 4);
           Duration stall = Duration.ofMinutes(1);
-          int messageCount = 20;
+          int messageCount = 100;
           setLogBytes(cluster, senders.getFirst(), 2 << 20);
           senders.forEach(it -> it.send(new byte[10]));
           cluster.runFor(Duration.ofMillis(500));
@@ -91,8 +91,8 @@ final class FullLogTest {
           cluster.getFaults().crash(cluster.getMembers().get(2), true);
 
           for (int index = 0; index < messageCount; index++) {
-            senders.forEach(it -> it.send(new byte[20_000]));
-            cluster.runFor(Duration.ofMillis(2));
+            senders.forEach(it -> it.send(new byte[3_000]));
+            cluster.runFor(Duration.ofMillis(1));
           }
           cluster.runFor(stall);
 
