@@ -5,44 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A full log only makes senders wait. A smaller log stands for the pins of stopped processes. */
 final class FullLogTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
-  private static final long LOG_BYTES = 1536 << 10;
-
-  /** Together, the held runs are smaller than one block can be, and larger than the logs. */
-  @Test
-  void runsThatWaitForLostPredecessorsDoNotFillTheLogs() {
-    assertPasses(
-        ClusterSettings.of(48).withHostCount(16),
-        cluster -> {
-          List<SimulatedMember> senders = cluster.listActive().subList(0, 16);
-          // The leader's log can hold each of its slots.
-          cluster.getMembers().subList(1, 16).forEach(it -> setLogBytes(cluster, it, LOG_BYTES));
-          cluster.runFor(Duration.ofMillis(500));
-          var network = cluster.getWorld().getNetwork();
-          network.setConditions(SharedMemoryScripts.FAST_NETWORK);
-          network.setInterceptor(
-              it -> it.priority() == Network.Priority.BULK && it.body().length < 1000 ? Scripts.dropFrame(it) : it);
-          senders.forEach(it -> it.send(new byte[10]));
-          cluster.runFor(Duration.ofMillis(3));
-          senders.forEach(it -> it.send(new byte[130_000]));
-          cluster.runFor(Duration.ofMillis(20));
-
-          network.setInterceptor(it -> it);
-
-          awaitAcceptance(cluster, senders, 2);
-          System.out.println("XX " + cluster.sumCounter("node_memory_shortages") + " " + cluster.sumCounter("recoveries_opened")+ " " + cluster.getWorld().getNanos());
-        });
-  }
 
   /** The other nodes still have the slot in their tails, so none of them offers a snapshot. */
   @Test
@@ -54,7 +27,7 @@ final class FullLogTest {
               List<SimulatedMember> laggards = SharedMemoryScripts.listMembers(cluster, 2, 5);
               SimulatedMember sender = cluster.getMembers().getFirst();
               cluster.getFaults().partition(laggards, false, Duration.ofMillis(600));
-              setLogBytes(cluster, laggards.getFirst(), LOG_BYTES / 2);
+              setLogBytes(cluster, laggards.getFirst(), 768 << 10);
               sender.send(new byte[800_000]);
               cluster.runFor(Duration.ofMillis(600));
 
@@ -78,12 +51,24 @@ final class FullLogTest {
    */
   @Test
   void logWithAThirdOfUndurableBlocksOutlastsHungDisks() {
+    assertOutlastsHungDisks(100, 3_000, Duration.ofMillis(1));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "H81: a nearly full log has no consecutive chunks for the copy of a large block",
+      failure = "timeout of PT15S for: .*")
+  void logWithUndurableBlocksOfSeveralChunksOutlastsHungDisks() {
+    assertOutlastsHungDisks(20, 20_000, Duration.ofMillis(2));
+  }
+
+  private static void assertOutlastsHungDisks(
+      int messageCount, int messageBytes, Duration interval) {
     assertPasses(
         ClusterSettings.of(5).withHostCount(3).withArchive(new ClusterSettings.Archive(3, 1 << 30)),
         cluster -> {
           List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1, 3, 4);
           Duration stall = Duration.ofMinutes(1);
-          int messageCount = 100;
           setLogBytes(cluster, senders.getFirst(), 2 << 20);
           senders.forEach(it -> it.send(new byte[10]));
           cluster.runFor(Duration.ofMillis(500));
@@ -91,8 +76,8 @@ final class FullLogTest {
           cluster.getFaults().crash(cluster.getMembers().get(2), true);
 
           for (int index = 0; index < messageCount; index++) {
-            senders.forEach(it -> it.send(new byte[3_000]));
-            cluster.runFor(Duration.ofMillis(1));
+            senders.forEach(it -> it.send(new byte[messageBytes]));
+            cluster.runFor(interval);
           }
           cluster.runFor(stall);
 

@@ -74,22 +74,11 @@ final class SeedTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "H81: control records exhaust the reserve of a small log, and its delegate fails",
-      failure =
-          "Expecting empty but was: \\[member_failed: [^,]* has no space for a record [^,]*"
-              + "(, (caused by|no_deadlock:) [^,]*("
-              + ", and \\d+ are accepted|, m\\S* sent [^,]*, and [^,]*)?)+\\]")
   void smallLogFailsNoDelegate() {
     assertThat(RandomRun.run(68, RunSettings.draw(68, 0).withGaps(), null).violations()).isEmpty();
   }
 
   @Test
-  @KnownIssue(
-      value = "H81: with small logs, a fault of a minority stalls the sends of other members",
-      failure =
-          "Expecting empty but was: \\[no_deadlock: with faults only on the nodes \\[[^:]*\\],"
-              + " no message of \\[[^:]*\\] was accepted in 20 s\\]")
   void smallLogsStallNoSender() {
     RunSettings settings = RunSettings.draw(117, 0).withGaps();
     assertThat(RandomRun.run(117, settings, null).violations()).isEmpty();
