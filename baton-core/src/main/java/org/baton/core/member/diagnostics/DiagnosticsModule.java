@@ -26,6 +26,7 @@ import org.baton.core.member.diagnostics.Diagnostics.SwapPhase;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.node.execution.AcceptanceMonitor;
 import org.baton.core.node.health.GroupHealth;
+import org.baton.core.node.health.GroupLatency;
 import org.baton.core.node.health.HealthInspector;
 import org.baton.core.node.health.MemberHealth;
 import org.baton.core.slot.EpochStart;
@@ -213,7 +214,8 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
         findStall(health.map(GroupHealth::maxSendWaitNanos).orElse(0L)),
         deployment == null
             ? List.of()
-            : deployment.getAcceptedModules().stream().filter(ModuleSpec::hasArtifact).toList());
+            : deployment.getAcceptedModules().stream().filter(ModuleSpec::hasArtifact).toList(),
+        health.map(GroupHealth::latency).orElse(GroupLatency.UNKNOWN));
   }
 
   private Optional<Stall> findStall(long maxSendWaitNanos) {

@@ -49,7 +49,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
     this.verifier = new SuspicionVerifier(channel);
     this.inspector = new HealthInspector(context, local, statuses);
     this.linkChecker = new LinkChecker(context, reporter::forgetMulticastFailures);
-    this.runTracer = new RunTracer(context, local.platform()::nanoTime);
+    this.runTracer = new RunTracer(context, local);
     context.subscribe(Group.SERVICE, this);
   }
 
@@ -64,7 +64,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
   @Override
   public void onState(GroupState state, Roster newRoster) {
     reporter.updateState(state, newRoster);
-    inspector.updateMembership(state.membership());
+    inspector.updateState(state, newRoster);
     if (newRoster != roster) {
       roster = newRoster;
       statuses.updateMembers(state.membership(), newRoster);
