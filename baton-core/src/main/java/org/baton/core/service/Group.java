@@ -30,8 +30,8 @@ public interface Group {
   boolean isMemoryLimited();
 
   /**
-   * Returns the size of the blocks with runs that wait for a predecessor. A slot drops those runs if
-   * it {@linkplain #isMemoryLimited is limited} and orders no block.
+   * Returns the size of the blocks with runs that wait for a predecessor. A slot drops those runs
+   * if it {@linkplain #isMemoryLimited is limited} and orders no block.
    */
   long countHeldBytes();
 

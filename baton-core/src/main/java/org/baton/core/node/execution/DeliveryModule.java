@@ -51,7 +51,6 @@ import org.slf4j.Logger;
 public final class DeliveryModule implements ProtocolModule, Group {
   private static final Logger LOG = PlainTextLogger.getLogger(DeliveryModule.class);
 
-
   /** A block that no slot after {@code slotIndex} refers to. */
   private record ResolvedBlock(long slotIndex, BlockId id) {}
 

@@ -1,7 +1,5 @@
 package org.baton.core.node.skip;
 
-import org.baton.core.node.log.ReplicatedLog;
-import org.baton.core.node.block.BlockStoreModule;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -10,7 +8,9 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
+import org.baton.core.node.block.BlockStoreModule;
 import org.baton.core.node.block.RepairTail;
+import org.baton.core.node.log.ReplicatedLog;
 import org.baton.core.service.Group;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.service.NodeRequest;

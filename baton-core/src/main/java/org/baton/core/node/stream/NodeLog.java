@@ -1,6 +1,5 @@
 package org.baton.core.node.stream;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -367,10 +366,10 @@ public final class NodeLog implements BlockLog {
   }
 
   private static long countBytes(Map<BlockId, Long> positions, BlockStoreModule store) {
-    return         positions.keySet().stream()
-            .flatMap(id -> Stream.ofNullable(store.findBlock(id)))
-            .mapToLong(Block::getSharedByteCount)
-            .sum();
+    return positions.keySet().stream()
+        .flatMap(id -> Stream.ofNullable(store.findBlock(id)))
+        .mapToLong(Block::getSharedByteCount)
+        .sum();
   }
 
   private void renewBlocks(
