@@ -1,12 +1,12 @@
 package org.baton.cli;
 
-import static org.assertj.core.api.Assertions.withinPercentage;
-import org.baton.core.latency.Stage;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.baton.core.latency.Stage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

@@ -134,10 +134,13 @@ final class LatencyAnalysis {
     NodeSample worst = slowNodes.getFirst();
     String subject =
         kind == Kind.APPLICATION
- ? "waiting for the application on"
- : worst.isSlow()
- ? String.format(Locale.ROOT, "with a response time of %.1f ms on a slow host:", toMillis(worst.responseNanos() / 1000))
- : "on a slow or overloaded host:";
+            ? "waiting for the application on"
+            : worst.isSlow()
+                ? String.format(
+                    Locale.ROOT,
+                    "with a response time of %.1f ms on a slow host:",
+                    toMillis(worst.responseNanos() / 1000))
+                : "on a slow or overloaded host:";
     return worst.getMicros(Stage.TOTAL) > 0
         ? createCause(kind, findStageOfExcess(worst), worst::getMicros, slowNodes, subject)
         : createCause(

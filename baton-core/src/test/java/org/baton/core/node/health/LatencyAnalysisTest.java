@@ -72,6 +72,9 @@ class LatencyAnalysisTest {
     List<NodeSample> nodes = createNodes(3, Map.of(Stage.SYNC, 25));
     nodes.set(0, new NodeSample(0, "h0", latencies, 0, 16_000_000, true));
 
-    assertThat(describeCauses(nodes)).singleElement().asString().endsWith("of 16.0 ms on a slow host: h0");
+    assertThat(describeCauses(nodes))
+        .singleElement()
+        .asString()
+        .endsWith("of 16.0 ms on a slow host: h0");
   }
 }
