@@ -10,20 +10,42 @@ import org.baton.transport.TcpNetwork;
 
 /**
  * The protocol thread: it waits for I/O, tasks or an alarm, and then runs the stack. There is no
- * separate I/O thread, and a task wakes the thread with a system call only while it is waiting.
+ * separate I/O thread, and a task wakes the thread with a system call only while it sleeps. Within
+ * its {@link PollingBudget}, it polls before it sleeps.
  */
 final class ProtocolLoop implements Executor {
   /** Bounds the tasks between two polls, so that a stream of tasks cannot starve the network. */
   private static final int MAX_TASKS_PER_TURN = 1024;
 
+  /** Other processes' requests for a turn. */
+  interface SignalSource {
+    SignalSource NONE = new SignalSource() {};
+
+    default boolean isSignalled() {
+      return false;
+    }
+
+    /** A signal must wake the thread only while it sleeps. {@link #isSignalled} follows true. */
+    default void setSleeping(boolean isSleeping) {}
+  }
+
   private final TcpNetwork network;
+  private final CodecExecutor codecs;
+  private final PollingBudget budget;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean waiting = new AtomicBoolean();
 
+  private volatile SignalSource signals = SignalSource.NONE;
   private volatile boolean stopped;
 
-  ProtocolLoop(TcpNetwork network) {
+  ProtocolLoop(TcpNetwork network, CodecExecutor codecs, PollingBudget budget) {
     this.network = network;
+    this.codecs = codecs;
+    this.budget = budget;
+  }
+
+  void setSignalSource(SignalSource source) {
+    signals = source;
   }
 
   @Override
@@ -73,13 +95,49 @@ final class ProtocolLoop implements Executor {
 
   private void pollNetwork(StackMember member, long delayNanos) {
     try {
-
-      // The flag is set before the queue is read, so a concurrent task is seen or wakes the poll.
-      waiting.set(true);
-      network.poll(tasks.isEmpty() ? delayNanos : 0);
-      waiting.set(false);
+      awaitEvent(delayNanos);
     } catch (Throwable failure) {
       member.fail(failure);
     }
+  }
+
+  /** Polls the network at least once, and returns when a turn is due. */
+  @SuppressWarnings("ThreadPriorityCheck") // A thread that was woken on this CPU must not wait.
+  private void awaitEvent(long timeoutNanos) {
+    long startNanos = System.nanoTime();
+    long pollNanos = budget.getPollNanos();
+    long elapsedNanos = 0;
+    long codecDelayNanos = codecs.getDelayNanos(startNanos);
+    while (true) {
+      boolean isPolling = elapsedNanos < pollNanos;
+      boolean hasEvent =
+          isPolling
+              ? network.poll(0)
+              : sleep(Math.min(codecDelayNanos, timeoutNanos - elapsedNanos));
+      elapsedNanos = System.nanoTime() - startNanos;
+      if (hasEvent || elapsedNanos >= timeoutNanos || hasRequest()) {
+        break;
+      }
+      codecDelayNanos = codecs.runOverdueTask(startNanos + elapsedNanos);
+      if (isPolling) {
+        Thread.yield();
+      }
+    }
+    budget.recordPoll(Math.min(elapsedNanos, pollNanos));
+  }
+
+  private boolean sleep(long timeoutNanos) {
+    // The flags are set before the requests are read, so a concurrent one is seen or ends the wait.
+    SignalSource source = signals;
+    waiting.set(true);
+    source.setSleeping(true);
+    boolean hasEvent = network.poll(hasRequest() ? 0 : timeoutNanos);
+    source.setSleeping(false);
+    waiting.set(false);
+    return hasEvent;
+  }
+
+  private boolean hasRequest() {
+    return stopped || !tasks.isEmpty() || signals.isSignalled();
   }
 }

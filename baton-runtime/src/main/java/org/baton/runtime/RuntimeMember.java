@@ -110,7 +110,6 @@ final class RuntimeMember implements ManagedMember {
               .map(path -> NodeDirectory.computeSharedMemoryId(path, config.group(), config.host()))
               .orElse(0L);
       Peer self = createIdentity(config, network.getPort(), sharedMemoryId);
-      ProtocolLoop loop = new ProtocolLoop(network);
       JarReleaseDetector jars =
           new JarReleaseDetector(createLoader.apply(config, network.getCredentials()));
       RuntimePlatform platform =
@@ -120,8 +119,8 @@ final class RuntimeMember implements ManagedMember {
               disk,
               config.sharedMemoryDirectory().filter(_ -> sharedMemoryId != 0),
               maxLogBytes,
-              jars,
-              loop);
+              jars);
+      ProtocolLoop loop = platform.getProtocolExecutor();
       StackMember stackMember = createMember.apply(self, platform);
       RuntimeMember member = new RuntimeMember(stackMember, network, loop, platform);
       var _ = stackMember.whenTerminated().thenRun(platform::releaseDeliveryThread);

@@ -42,12 +42,6 @@ final class RuntimePlatform implements Platform {
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
   private static final ScopedValue<RuntimePlatform> DELIVERING = ScopedValue.newInstance();
 
-  /** A hand-off to a worker costs both threads about as much as decompressing this much. */
-  private static final int MIN_OFFLOADED_BYTES = 8 << 10;
-
-  /** More threads than this would compress faster than one protocol thread can order. */
-  private static final int MAX_CODEC_THREAD_COUNT = 4;
-
   /** bin/member-options sets the property. */
   private static final Crowding CROWDING =
       new Crowding(Integer.getInteger("baton.membersPerCore", 0));
@@ -61,7 +55,8 @@ final class RuntimePlatform implements Platform {
   private final ThreadPoolExecutor deliveryExecutor;
   private final ResultExecutor resultExecutor;
   private final ThreadPoolExecutor backgroundExecutor;
-  private final ThreadPoolExecutor codecExecutor;
+  private final CodecExecutor codecExecutor;
+  private final PollingBudget pollingBudget;
   private final ThreadPriorities priorities = new ThreadPriorities();
 
   RuntimePlatform(
@@ -70,12 +65,10 @@ final class RuntimePlatform implements Platform {
       @Nullable FileDisk disk,
       Optional<Path> sharedMemoryDirectory,
       long maxLogBytes,
-      ModuleLoader moduleLoader,
-      ProtocolLoop loop) {
+      ModuleLoader moduleLoader) {
     this.disk = disk;
     this.network = network;
     this.moduleLoader = moduleLoader;
-    this.protocolLoop = loop;
     nodeDirectory =
         new NodeDirectory(
             sharedMemoryDirectory,
@@ -109,17 +102,12 @@ final class RuntimePlatform implements Platform {
             new SynchronousQueue<>(),
             createThreadBuilder("background", self).daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
-    int codecThreadCount =
-        Math.min(Runtime.getRuntime().availableProcessors(), MAX_CODEC_THREAD_COUNT);
     codecExecutor =
-        new ThreadPoolExecutor(
-            codecThreadCount,
-            codecThreadCount,
-            0,
-            SECONDS,
-            new LinkedBlockingQueue<>(),
+        new CodecExecutor(
             createThreadBuilder("codec", self).daemon().factory(),
-            (task, _) -> task.run());
+            Runtime.getRuntime().availableProcessors());
+    pollingBudget = new PollingBudget(backgroundExecutor, PollingBudget::measureHostLoad);
+    protocolLoop = new ProtocolLoop(network, codecExecutor, pollingBudget);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // A thread would inherit the priority of its creator.
@@ -174,6 +162,11 @@ final class RuntimePlatform implements Platform {
   }
 
   @Override
+  public void recordNodeDeliveries(long deliveryCount) {
+    pollingBudget.recordDeliveries(deliveryCount);
+  }
+
+  @Override
   public Network getNetwork() {
     return network;
   }
@@ -184,7 +177,7 @@ final class RuntimePlatform implements Platform {
   }
 
   @Override
-  public Executor getProtocolExecutor() {
+  public ProtocolLoop getProtocolExecutor() {
     return protocolLoop;
   }
 
@@ -205,9 +198,7 @@ final class RuntimePlatform implements Platform {
 
   @Override
   public Executor getCodecExecutor(int byteCount) {
-    return byteCount < MIN_OFFLOADED_BYTES || codecExecutor.getCorePoolSize() == 1
-        ? Runnable::run
-        : codecExecutor;
+    return codecExecutor.selectExecutor(byteCount);
   }
 
   @Override
@@ -244,7 +235,7 @@ final class RuntimePlatform implements Platform {
   public void shutDown() {
     protocolLoop.stop();
     backgroundExecutor.shutdown();
-    codecExecutor.shutdown();
+    codecExecutor.shutDown();
     resultExecutor.stopIdleThreads();
     nodeDirectory.close();
     network.close();

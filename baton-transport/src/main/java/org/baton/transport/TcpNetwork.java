@@ -187,16 +187,20 @@ public final class TcpNetwork implements Network, AutoCloseable {
   /**
    * Flushes, waits at most {@code timeoutNanos} for I/O, and calls the receiver. It may return
    * early without an event.
+   *
+   * @return whether it has called the receiver, or the network is closed
    */
-  public void poll(long timeoutNanos) {
+  public boolean poll(long timeoutNanos) {
     flush();
     if (loop.isShutdown()) {
-      return;
+      return true;
     }
     boolean hasPendingConnects = getLinks().startConnects(setup.getMaxNewChannelsPerPoll());
     loop.runOnce(hasPendingConnects || !events.isEmpty() ? 0 : timeoutNanos);
     flush();
+    boolean hasEvents = !events.isEmpty();
     events.dispatchTo(getSession().receiver());
+    return hasEvents;
   }
 
   /** Writes the frames that were sent since the last flush, control frames first. */

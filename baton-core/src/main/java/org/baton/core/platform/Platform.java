@@ -56,6 +56,9 @@ public interface Platform {
   /** Tells whether this member is its node's delegate, whose threads other members wait for. */
   default void setDelegate(boolean isDelegate) {}
 
+  /** The node of this delegate has published messages, counted once for each of its members. */
+  default void recordNodeDeliveries(long deliveryCount) {}
+
   Network getNetwork();
 
   ModuleLoader getModuleLoader();
