@@ -58,7 +58,9 @@ final class PollingBudget {
 
   /** Returns how long the thread may poll for its next event. */
   long getPollNanos() {
-    return hasSpareCpu && balanceNanos >= MIN_POLL_NANOS ? Math.min(balanceNanos, MAX_POLL_NANOS) : 0;
+    return hasSpareCpu && balanceNanos >= MIN_POLL_NANOS
+        ? Math.min(balanceNanos, MAX_POLL_NANOS)
+        : 0;
   }
 
   void recordPoll(long nanos) {
