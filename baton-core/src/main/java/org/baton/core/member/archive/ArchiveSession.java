@@ -1,5 +1,7 @@
 package org.baton.core.member.archive;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,6 +41,9 @@ final class ArchiveSession {
   /** Room for a durable mark, or for the end of a segment and the header of the next. */
   private static final long MIN_MARKER_SPACE_BYTES = 8 << 10;
 
+  /** Under load, each batch has the durable mark, and a write of its own would delay the next. */
+  static final long DURABLE_MARK_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
   private record QueuedEntry(ArchivePosition position, PendingEntry entry, long byteCount) {}
 
   private final LocalMember local;
@@ -70,6 +75,7 @@ final class ArchiveSession {
   private long nextAuditNanos;
   private long lastRequiredBytes;
   private long roomNanos;
+  private long nextMarkNanos = Long.MIN_VALUE;
   private long batchLimitBytes = MIN_BATCH_LIMIT_BYTES;
   private boolean lastSnapshotFailed;
   private boolean takingSnapshot;
@@ -206,6 +212,11 @@ final class ArchiveSession {
     continueWork();
   }
 
+  /** Tells whether a snapshot is in progress that the archive could do without. */
+  boolean isReplacingSnapshot() {
+    return takingSnapshot && hasSnapshot;
+  }
+
   boolean hasFirstSnapshotFailed() {
     return !hasSnapshot && lastSnapshotFailed;
   }
@@ -299,7 +310,8 @@ final class ArchiveSession {
     }
   }
 
-  private boolean isFull() {
+  /** Tells whether the next entry waits for space. */
+  boolean isFull() {
     return files != null
         && !entries.isEmpty()
         && entries.element().byteCount() > getAvailableBytes(files);
@@ -345,6 +357,7 @@ final class ArchiveSession {
     jars.clear();
     long estimatedBytes = byteCount;
     long startNanos = clock.getNanos();
+    nextMarkNanos = startNanos + DURABLE_MARK_DELAY_NANOS;
     long platformStartNanos = local.platform().nanoTime();
     entryQueue.run(
         () -> {
@@ -376,9 +389,8 @@ final class ArchiveSession {
     continueWork();
   }
 
-  /** Under load, each batch has the mark instead. */
   private void startDurableMark(ArchiveFiles open) {
-    if (isDurableMarkDue() && !entryQueue.isBusy()) {
+    if (isDurableMarkDue() && !entryQueue.isBusy() && clock.getNanos() >= nextMarkNanos) {
       ArchivePosition position = durablePosition;
       entryQueue.run(
           () -> open.markDurable(position),

@@ -3,6 +3,7 @@ package org.baton.core.member.archive;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.baton.spi.service.Timer;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -48,6 +49,7 @@ final class Archiver {
   private final SyncReporter reporter;
   private final Runnable onProgress;
   private final Clock clock;
+  private final Timer markTimer;
 
   private final ArchiveCounters counters;
   private final SpaceReserve reserve = new SpaceReserve();
@@ -82,6 +84,7 @@ final class Archiver {
     this.reporter = reporter;
     this.onProgress = onProgress;
     this.clock = context.require(Clock.SERVICE);
+    this.markTimer = new Timer(context, onProgress);
     this.queues = new ArchiveQueues(() -> new DiskQueue(local.platform(), clock, protocolExecutor));
 
     this.counters = new ArchiveCounters(local.counters());
@@ -140,8 +143,11 @@ final class Archiver {
     session.setDurablePosition(gate.getArchivedPosition());
     snapshots.reconcile(session, gate, durability);
     session.startTasks();
+    if (session.isDurableMarkDue()) {
+      markTimer.scheduleIfIdle(ArchiveSession.DURABLE_MARK_DELAY_NANOS);
+    }
     State state = session.hasSnapshot() && jars.hasInitialJars() ? State.SYNCED : State.NO_SNAPSHOT;
-    reporter.report(synced, isBlocked ? State.FAILED : state, snapshots.needsTurn(session));
+    reporter.report(synced, isBlocked ? State.FAILED : state, !isBlocked && snapshots.needsTurn(session));
   }
 
   /**

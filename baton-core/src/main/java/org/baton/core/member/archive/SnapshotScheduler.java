@@ -16,9 +16,11 @@ import org.baton.core.system.LocalMember;
 
 /**
  * Takes the application's snapshots for the archive. It holds the group's snapshot turn until the
- * application has caught up again, so a slow {@code takeSnapshot} delays one member at a time. An
- * application that is already far behind needs no turn, and nor does a learner, for which no sender
- * waits.
+ * application has caught up again and the snapshot is written, so a snapshot delays one member and
+ * one disk at a time. Only first snapshots are written together, because a restart needs them.
+ *
+ * <p>An application that is already far behind needs no turn. Nor does a learner, for which no
+ * sender waits, or an archive that cannot continue without the snapshot.
  */
 final class SnapshotScheduler {
   /** The application consumes its backlog, and then what has arrived meanwhile. */
@@ -26,7 +28,8 @@ final class SnapshotScheduler {
 
   private enum Phase {
     IDLE,
-    USING_TURN,
+    CATCHING_UP,
+    WRITING,
     RETURNING_TURN
   }
 
@@ -65,8 +68,8 @@ final class SnapshotScheduler {
   /** Returns false at least once after each turn, so that the next member in the queue gets it. */
   boolean needsTurn(ArchiveSession session) {
     return application.isRestored()
-        && !isExemptFromTurns()
-        && (phase == Phase.IDLE ? session.isSnapshotDue() : phase == Phase.USING_TURN);
+        && !isExemptFromTurns(session)
+        && (phase == Phase.IDLE ? session.isSnapshotDue() : phase != Phase.RETURNING_TURN);
   }
 
   /**
@@ -76,6 +79,9 @@ final class SnapshotScheduler {
   void reconcile(ArchiveSession session, DurabilityGate gate, Durability durability) {
 
     isLearner = gate.getState().membership().learners().contains(local.self());
+    if (phase == Phase.WRITING && !session.isReplacingSnapshot()) {
+      phase = Phase.RETURNING_TURN;
+    }
     if (phase == Phase.RETURNING_TURN && !hasTurn) {
       phase = Phase.IDLE;
     }
@@ -83,8 +89,8 @@ final class SnapshotScheduler {
         && application.isRestored()
         && session.isSnapshotDue()
         && !gate.holdsGap()
-        && (!durability.established() || hasTurn || isExemptFromTurns())) {
-      phase = Phase.USING_TURN;
+        && (!durability.established() || hasTurn || isExemptFromTurns(session))) {
+      phase = Phase.CATCHING_UP;
       session.beginSnapshot();
       ArchivePosition position = gate.getPosition();
       SnapshotHeader header =
@@ -102,13 +108,13 @@ final class SnapshotScheduler {
     }
   }
 
-  private boolean isExemptFromTurns() {
-    return isLearner || application.isFarBehind();
+  private boolean isExemptFromTurns(ArchiveSession session) {
+    return isLearner || application.isFarBehind() || session.isFull();
   }
 
   private void awaitCatchUp(DurabilityGate gate, int remainingRounds) {
     if (remainingRounds == 0) {
-      phase = Phase.RETURNING_TURN;
+      phase = Phase.WRITING;
       return;
     }
     application.runBetweenSlots(

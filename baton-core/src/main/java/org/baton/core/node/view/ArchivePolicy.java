@@ -2,6 +2,7 @@ package org.baton.core.node.view;
 
 import static org.baton.core.state.DurableView.hasMajority;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -32,10 +33,10 @@ import org.baton.spi.ModuleContext;
 
 /** Decides which members archive, and when they replace the current archive members. */
 final class ArchivePolicy {
-  /** The first ranks coordinate and write. A growing group takes the archive off them. */
-  private static final int BUSY_RANK_COUNT = 16;
+  /** The first nodes coordinate and write. A growing group takes the archive off them. */
+  private static final int BUSY_NODE_COUNT = 16;
 
-  private static final int MIN_VOTERS_TO_SEPARATE_DUTIES = 24;
+  private static final int MIN_NODES_TO_SEPARATE_DUTIES = 24;
 
   private final PeerLiveness liveness;
   private final Statuses statuses;
@@ -82,7 +83,9 @@ final class ArchivePolicy {
         .filter(it -> durability.nomineeIds().contains(it.id()))
         .forEach(candidates::add);
     healthy.stream().filter(it -> archivingIds.contains(it.id())).forEach(candidates::add);
-    // The last ranks have the fewest other duties. A lagging application would delay the snapshot.
+    // A delegate needs two hand-offs between threads for a sync, and a follower five. The last ranks
+    // have the fewest other duties. A lagging application would delay the snapshot.
+    Set<Peer> delegates = membership.nodes().stream().map(Node::delegate).collect(Collectors.toSet());
     healthy.reversed().stream()
         .filter(
             it ->
@@ -90,12 +93,14 @@ final class ArchivePolicy {
                     .findFreshReport(it.id())
                     .filter(last -> !last.report().hasDroppedSlots())
                     .isPresent())
+        .sorted(Comparator.comparing(it -> !delegates.contains(it)))
         .forEach(candidates::add);
-    if (candidates.size() >= MIN_VOTERS_TO_SEPARATE_DUTIES) {
-      membership.voters().stream()
-          .limit(BUSY_RANK_COUNT)
-          .filter(candidates::contains)
-          .toList()
+    List<Node> nodes = membership.nodes().stream().filter(Node::voting).toList();
+    if (nodes.size() >= MIN_NODES_TO_SEPARATE_DUTIES) {
+      Set<Long> busyIds = new HashSet<>();
+      nodes.stream().limit(BUSY_NODE_COUNT).forEach(node -> busyIds.addAll(node.voterIds()));
+      members.stream()
+          .filter(it -> busyIds.contains(it.id()) && candidates.contains(it))
           .forEach(candidates::addLast);
     }
 
