@@ -10,9 +10,6 @@ public interface SyncedSlots {
   /** Takes another node's announcement, which may be ahead of this node's execution. */
   void learnSyncedSlot(long slotIndex);
 
-  /** Tells whether only the leader receives the sync reports, and must announce their result. */
-  boolean needsAnnouncements();
-
   /** The notifications. */
   interface Events {
     /** The slots up to {@code slotIndex} are durable. This node may not have executed them all. */

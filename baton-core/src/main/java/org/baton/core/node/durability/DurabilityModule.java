@@ -2,6 +2,10 @@ package org.baton.core.node.durability;
 
 import static java.util.Objects.requireNonNull;
 
+import org.baton.spi.service.Channel;
+import org.baton.core.system.ChannelIds;
+import org.baton.core.slot.SmallGroups;
+import org.baton.api.Peer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
@@ -38,7 +42,7 @@ public final class DurabilityModule implements ProtocolModule, Archives, SyncedS
   private final GroupLog log;
   private final Archives.Events events;
   private final SyncedSlots.Events syncEvents;
-  private final ReportRouter router;
+  private final Channel<SyncReport> channel;
   private final SyncReports reports = new SyncReports();
   private final ArrayDeque<HeldSlot> heldSlots = new ArrayDeque<>();
   private ArchivePosition position = ArchivePosition.ORIGIN;
@@ -55,6 +59,7 @@ public final class DurabilityModule implements ProtocolModule, Archives, SyncedS
   /** The revision of the view record after the last held slot. */
   private long revision;
 
+  private List<Peer> collectors = List.of();
   private boolean isLeader;
   private boolean isRemoved;
   private long epochBoundarySlot;
@@ -69,7 +74,7 @@ public final class DurabilityModule implements ProtocolModule, Archives, SyncedS
     this.log = context.require(GroupLog.SERVICE);
     this.events = context.getNotifier(Archives.SERVICE);
     this.syncEvents = context.getNotifier(SyncedSlots.SERVICE);
-    this.router = new ReportRouter(context, this::onReport);
+    this.channel = new Channel<>(context, ChannelIds.SYNC_REPORTS, SyncReport.class, (_, it) -> onReport(it));
     context.provide(Archives.SERVICE, this);
     context.provide(SyncedSlots.SERVICE, this);
     context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
@@ -121,11 +126,6 @@ public final class DurabilityModule implements ProtocolModule, Archives, SyncedS
   }
 
   @Override
-  public boolean needsAnnouncements() {
-    return !router.isBroadcast();
-  }
-
-  @Override
   public ArchivePosition getHandoverPosition() {
     return preparedPosition.isAfter(archivedPosition) ? preparedPosition : archivedPosition;
   }
@@ -173,7 +173,8 @@ public final class DurabilityModule implements ProtocolModule, Archives, SyncedS
   @Override
   public void onState(GroupState newState, Roster roster) {
     applyState(newState);
-    router.updateRoster(roster);
+    List<Peer> nodes = SmallGroups.isSmall(roster) ? roster.getMembers() : List.of(roster.getLeader());
+    collectors = nodes.stream().filter(node -> !node.equals(roster.getSelf())).toList();
     isLeader = roster.getLeader().equals(roster.getSelf());
   }
 
@@ -212,7 +213,7 @@ public final class DurabilityModule implements ProtocolModule, Archives, SyncedS
   private void onRequest(NodeRequest request) {
     if (request instanceof NodeRequest.ReportSync(SyncReport report)
         && reports.isUnordered(report)) {
-      router.sendReport(report);
+      channel.send(collectors, report);
       onReport(report);
     }
   }

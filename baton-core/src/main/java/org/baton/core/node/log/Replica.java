@@ -1,5 +1,6 @@
 package org.baton.core.node.log;
 
+import org.baton.core.slot.SmallGroups;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.service.Lanes;
@@ -177,6 +178,11 @@ final class Replica {
     return getPromisedRound().isAfter(getDecidedRound());
   }
 
+  /** Tells whether all nodes get the votes. Those for an opening slot go to the round's owner. */
+  boolean isCountingOnAllNodes() {
+    return SmallGroups.isSmall(roster) && !isElectionPending();
+  }
+
   boolean hasUndecidedOpeningSlot() {
     return clampToEpoch(log.getLast().round()).isAfter(getDecidedRound());
   }
@@ -302,9 +308,9 @@ final class Replica {
     return round.epoch() < epoch ? Round.firstOf(epoch) : round;
   }
 
-  /** Only the round's owner decides. Any other node that did would not pass its votes on. */
+  /** In a large group only the round's owner decides, because a relay would then keep its votes. */
   private void countVotes(boolean includesOwnVote) {
-    if (ownsPromisedRound()) {
+    if (ownsPromisedRound() || isCountingOnAllNodes()) {
       learnDecision(new Position(getPromisedRound(), tally.getMajorityIndex()));
     }
     observer.onVotes(includesOwnVote);

@@ -461,6 +461,18 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     return false;
   }
 
+  /** Does not wait for the queued handlers, because the slot's execution may end the epoch. */
+  private void broadcastVote() {
+    Replica state = getReplica();
+    if (state.isCountingOnAllNodes()) {
+      VoteTally tally = state.getTally();
+      Roster roster = state.getRoster();
+      channel.send(
+          selectOthers(roster.getMembers(), tally::markSent),
+          new LogMessage.Votes(tally.getRound(), tally.listVotesOf(roster.getRank(self.id()))));
+    }
+  }
+
   private List<Peer> selectOthers(List<Peer> destinations, Predicate<Peer> needsMessage) {
     List<Peer> selected = new ArrayList<>(destinations.size());
     for (Peer destination : destinations) {
@@ -531,6 +543,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     public void onVotes(boolean includesOwnVote) {
       if (includesOwnVote) {
         election.reportVote();
+        broadcastVote();
       }
       exchangeEvents.onVotes();
     }

@@ -66,7 +66,7 @@ final class DecisionSender {
   }
 
   private void announceDurableSlot(long slotIndex) {
-    if (unannouncedIndex > 0 && syncedSlots.needsAnnouncements()) {
+    if (unannouncedIndex > 0) {
       channel.send(destinations, new DurableSlot(slotIndex));
     }
     if (slotIndex >= unannouncedIndex) {

@@ -2,6 +2,7 @@ package org.baton.core.node.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import org.baton.core.slot.SmallGroups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -89,6 +90,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
       return;
     }
     roster = newRoster;
+    voteReporter.setSendsDecidedVotes(SmallGroups.isSmall(newRoster));
     settings = newSettings;
     pacer.configure(newSettings);
     timeout.configure(newSettings, newRoster);
@@ -166,7 +168,9 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   }
 
   private void trackSentSlot(long slotIndex, List<Peer> children, List<Peer> relays) {
-    decisionSender.coverSlot(slotIndex, children);
+    if (!SmallGroups.isSmall(requireNonNull(roster))) {
+      decisionSender.coverSlot(slotIndex, children);
+    }
     childMonitor.recordSlot(slotIndex, children, relays);
   }
 

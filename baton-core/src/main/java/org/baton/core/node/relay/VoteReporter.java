@@ -25,6 +25,7 @@ final class VoteReporter {
   private final Timer timer;
   private List<Peer> voters;
   private List<Peer> collector = List.of();
+  private boolean sendsDecidedVotes;
   private long expectedIndex;
   private long reportedQuorumIndex;
   private long reportedOwnIndex;
@@ -35,6 +36,11 @@ final class VoteReporter {
     this.voters = List.of(self);
     this.log = context.require(SlotExchange.SERVICE);
     this.timer = new Timer(context, this::reportRemainingVotes);
+  }
+
+  /** The log of a small group sends each vote of this node at once, even for a decided slot. */
+  void setSendsDecidedVotes(boolean value) {
+    sendsDecidedVotes = value;
   }
 
   /**
@@ -63,7 +69,7 @@ final class VoteReporter {
     }
   }
 
-  /** Returns the last vote of this member that was sent. Votes for decided slots are not sent. */
+  /** Returns the last vote of this member that was sent. */
   long getReportedOwnIndex() {
     return reportedOwnIndex;
   }
@@ -102,7 +108,7 @@ final class VoteReporter {
   private void reportVotes() {
     log.sendVotes(collector);
     reportedQuorumIndex = getQuorumIndex();
-    if (log.getVote(self) > log.getDecidedIndex()) {
+    if (sendsDecidedVotes || log.getVote(self) > log.getDecidedIndex()) {
       reportedOwnIndex = log.getVote(self);
     }
     delayNanos = Math.min(2 * delayNanos, MAX_DELAY_NANOS);
