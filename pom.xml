@@ -33,7 +33,7 @@
     <module>baton-distribution</module>
     <module>baton-blackbox</module>
     <!-- Aggregated, not inherited: they get Baton from this build, without "mvn install". -->
-    <module>examples/chain-order</module>
+    <module>examples/atomic-broadcast</module>
     <module>examples/order-book</module>
   </modules>
 

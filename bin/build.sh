@@ -7,8 +7,8 @@ build_stamp=$library_directory/.built
 
 is_build_current() {
   [[ -f $build_stamp ]] &&
-    [[ -z $(find "$root"/pom.xml "$root"/baton-*/{pom.xml,src/main} -newer "$build_stamp" \
-      -print -quit 2>/dev/null) ]]
+    [[ -z $(find "$root"/pom.xml "$root"/baton-*/{pom.xml,src/main} \
+      "$root"/examples/atomic-broadcast/src/main -newer "$build_stamp" -print -quit 2>/dev/null) ]]
 }
 
 # Locks file descriptor 9 until it is closed. macOS has no flock command.

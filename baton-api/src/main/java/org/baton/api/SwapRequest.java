@@ -56,6 +56,11 @@ public record SwapRequest(
     return new SwapRequest(UUID.randomUUID().toString(), Mode.ROLLBACK, List.of(), List.of(), "");
   }
 
+  /** Returns the {@linkplain ModuleSpec#listParts parts} of all modules. */
+  public List<ModuleSpec> listParts() {
+    return modules.stream().flatMap(module -> module.listParts().stream()).toList();
+  }
+
   public SwapRequest withId(String newId) {
     return new SwapRequest(newId, mode, modules, artifacts, authorization);
   }

@@ -29,6 +29,6 @@ class FactoryRegistrationTest {
             List.of("host-shared", "grid", "striped-tree", "mesh", "direct"))
         .containsEntry(
             ModuleKind.TOTAL_ORDER,
-            List.of("sequencer", "rotating-sequencer", "multi-paxos", "timestamp-merge"));
+            List.of("sequencer", "rotating-sequencer", "multi-paxos", "timestamp-merge", "raft"));
   }
 }

@@ -145,6 +145,9 @@ public final class BatonRuntime implements Baton.Implementation {
 
   private static void validateFoundingModule(MemberConfig config, ModuleSpec spec) {
     String prefix = "cannot found a group with the " + spec.kind() + " module " + spec + ": ";
+    if (!spec.components().isEmpty()) {
+      throw new IllegalArgumentException(prefix + "only a swap can install components");
+    }
     if (spec.hasArtifact()) {
       throw new IllegalArgumentException(prefix + "a founding module must be on the class path");
     }

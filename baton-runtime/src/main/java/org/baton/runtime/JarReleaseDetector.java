@@ -1,5 +1,6 @@
 package org.baton.runtime;
 
+import org.baton.spi.ModuleServices;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,11 @@ final class JarReleaseDetector implements ModuleLoader {
     @Override
     public ModuleDescription describe() {
       return delegate.describe();
+    }
+
+    @Override
+    public ModuleServices describeServices() {
+      return delegate.describeServices();
     }
 
     @Override

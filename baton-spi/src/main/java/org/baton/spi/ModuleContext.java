@@ -1,5 +1,7 @@
 package org.baton.spi;
 
+import java.util.function.UnaryOperator;
+
 /**
  * A module's only connection to its member. The module declares what it provides and requires by
  * calling this interface from its constructor, and the stack validates those declarations before
@@ -34,4 +36,19 @@ public interface ModuleContext {
 
   /** Returns the handle that replies to a listener of a service that this module provides. */
   <R> R getReplier(Service<?, R, ?> service, Listener<R> listener);
+
+  /**
+   * Puts a handler in front of the provider of {@code service}. {@code interceptor} receives the
+   * handle that passes a call on, and returns that handler. A call that is passed on precedes all
+   * queued calls. Only a module with the role {@link ModuleServices.Role#INTERCEPTOR} may call
+   * this. A context that wraps another must forward it.
+   */
+  default <Q> void interceptRequests(Service<Q, ?, ?> service, UnaryOperator<Q> interceptor) {
+    throw new ContractViolation("this module is no interceptor, and cannot intercept " + service);
+  }
+
+  /** Like {@link #interceptRequests}, for the notifications that the provider sends. */
+  default <N> void interceptNotifications(Service<?, ?, N> service, UnaryOperator<N> interceptor) {
+    throw new ContractViolation("this module is no interceptor, and cannot intercept " + service);
+  }
 }

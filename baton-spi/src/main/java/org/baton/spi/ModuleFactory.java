@@ -12,8 +12,13 @@ public interface ModuleFactory {
 
   ModuleDescription describe();
 
+  /** By default, the module provides the service of its kind, and uses only Baton's services. */
+  default ModuleServices describeServices() {
+    return ModuleServices.ofMainModule();
+  }
+
   /**
-   * Creates an instance that provides the service of its kind. The stack replaces the instance
+   * Creates an instance with the role that {@link #describeServices} declares. The stack replaces the instance
    * whenever the members change, so an algorithm never handles a membership change. A member also
    * creates one instance on another thread when it loads the module, and never starts it.
    *

@@ -116,7 +116,7 @@ final class SwapRequests {
   }
 
   private @Nullable String describeMissingJar(SwapRequest request) {
-    for (ModuleSpec spec : request.modules()) {
+    for (ModuleSpec spec : request.listParts()) {
       String hash = spec.artifactHash();
       if (spec.hasArtifact()
           && !library.isRetained(hash)

@@ -11,7 +11,9 @@ import org.baton.spi.Service;
  * the head of the queue. Queries are not intercepted.
  */
 public interface FixedModuleContext extends ModuleContext {
+  @Override
   <Q> void interceptRequests(Service<Q, ?, ?> service, UnaryOperator<Q> interceptor);
 
+  @Override
   <N> void interceptNotifications(Service<?, ?, N> service, UnaryOperator<N> interceptor);
 }

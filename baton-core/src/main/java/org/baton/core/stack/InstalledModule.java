@@ -39,6 +39,8 @@ final class InstalledModule implements FixedModuleContext {
   private final Set<Route> publishedRoutes = new LinkedHashSet<>();
   private final List<Declaration> providers = new ArrayList<>();
   private final List<Declaration> subscriptions = new ArrayList<>();
+  private final List<Declaration> requestInterceptions = new ArrayList<>();
+  private final List<Declaration> notificationInterceptions = new ArrayList<>();
   private final Map<Class<?>, List<Handler>> listenersByReplyType = new HashMap<>();
   private final IntObjectHashMap<Declaration> listenersById = new IntObjectHashMap<>();
 
@@ -46,6 +48,8 @@ final class InstalledModule implements FixedModuleContext {
    * A supervised handler's calls. Its stack may overflow anywhere, so it never changes the queue.
    */
   private final List<Call> pendingCalls = new ArrayList<>();
+
+  private final List<Call> pendingContinuations = new ArrayList<>();
 
   private @Nullable ProtocolModule instance;
   private volatile HandlerGuard.@Nullable Execution execution;
@@ -129,18 +133,26 @@ final class InstalledModule implements FixedModuleContext {
 
   @Override
   public <Q> void interceptRequests(Service<Q, ?, ?> service, UnaryOperator<Q> interceptor) {
-    Route route = declareInterception(service);
-    Endpoint next = route.getRequestEntry();
+    Route route = declareInterception(service, requestInterceptions);
+    Endpoint next = isSupervised() ? route.getRequestEndpointAfter(this) : route.getRequestEntry();
     Q handler = interceptor.apply(handles.createContinuation(service.requests(), route, next));
-    route.setRequestEntry(new Handler(this, handler));
+    if (isSupervised()) {
+      requestInterceptions.add(new Declaration(route, createHandler(service.requests(), handler)));
+    } else {
+      route.setRequestEntry(new Handler(this, handler));
+    }
   }
 
   @Override
   public <N> void interceptNotifications(Service<?, ?, N> service, UnaryOperator<N> interceptor) {
-    Route route = declareInterception(service);
-    Endpoint next = route.getNotificationEntry();
+    Route route = declareInterception(service, notificationInterceptions);
+    Endpoint next = isSupervised() ? route.getNotificationEndpointAfter(this) : route.getNotificationEntry();
     N handler = interceptor.apply(handles.createContinuation(service.notifications(), route, next));
-    route.setNotificationEntry(new Handler(this, handler));
+    if (isSupervised()) {
+      notificationInterceptions.add(new Declaration(route, createHandler(service.notifications(), handler)));
+    } else {
+      route.setNotificationEntry(new Handler(this, handler));
+    }
   }
 
   <M extends ProtocolModule> M construct(Function<? super InstalledModule, M> constructor) {
@@ -149,13 +161,17 @@ final class InstalledModule implements FixedModuleContext {
     return constructed;
   }
 
-  void validateProvidesOnly(Route expected) {
+  void validateProvidesOnly(@Nullable Route expected) {
     List<Service<?, ?, ?>> provided = new ArrayList<>();
     providers.forEach(provider -> provided.add(provider.route().getService()));
-    if (!provided.equals(List.of(expected.getService()))) {
+    if (expected == null) {
+      if (!provided.isEmpty()) {
+        throw new ContractViolation(this + " is an interceptor, but provides " + provided);
+      }
+    } else if (!provided.equals(List.of(expected.getService()))) {
       throw new ContractViolation(
           "%s must provide %s alone, but provides %s"
-              .formatted(this, expected.getService().requests().getSimpleName(), provided));
+              .formatted(this, ModuleBindings.formatName(expected).replaceFirst(".*/", ""), provided));
     }
   }
 
@@ -176,6 +192,8 @@ final class InstalledModule implements FixedModuleContext {
   void bindProviders() {
     phase = Phase.DECLARED;
     providers.forEach(provider -> provider.route().bind(provider.handler()));
+    requestInterceptions.forEach(it -> it.route().addRequestInterceptor(it.handler()));
+    notificationInterceptions.forEach(it -> it.route().addNotificationInterceptor(it.handler()));
   }
 
   /** The start handler runs before any request or reply that has waited for this module. */
@@ -211,6 +229,9 @@ final class InstalledModule implements FixedModuleContext {
     Thread.interrupted();
     pendingCalls.forEach(stack::enqueue);
     pendingCalls.clear();
+    while (!pendingContinuations.isEmpty()) {
+      stack.enqueueFirst(pendingContinuations.removeLast());
+    }
     budget.endHandler(stack.getNanos());
     ContractViolation violation = threadViolation != null ? threadViolation : budget.getViolation();
     return violation != null ? violation : failure;
@@ -245,6 +266,15 @@ final class InstalledModule implements FixedModuleContext {
       pendingCalls.add(call);
     } else {
       stack.enqueue(call);
+    }
+  }
+
+  void submitContinuation(Endpoint endpoint, Invocation invocation) {
+    Call call = new Call(this, endpoint, invocation);
+    if (isSupervised()) {
+      pendingContinuations.add(call);
+    } else {
+      stack.enqueueContinuation(call);
     }
   }
 
@@ -312,7 +342,8 @@ final class InstalledModule implements FixedModuleContext {
   private Route declare(Service<?, ?, ?> service) {
     if (supervisor != null && !supervisor.permits(service)) {
       throw new ContractViolation(
-          this + " requires " + service + ", which no module provides to a module of its kind");
+          this + " requires " + service + ", which no module provides to a module of its kind;"
+              + " list a service of your own in describeServices()");
     }
     if (phase != Phase.DECLARING) {
       throw new ContractViolation(this + " declared " + service + " outside its constructor");
@@ -329,11 +360,15 @@ final class InstalledModule implements FixedModuleContext {
     return new ContractViolation(this + " requires " + service + ", which no module provides");
   }
 
-  private Route declareInterception(Service<?, ?, ?> service) {
-    if (isSupervised()) {
+  private Route declareInterception(Service<?, ?, ?> service, List<Declaration> earlier) {
+    if (supervisor != null && !supervisor.permitsInterception(service)) {
       throw new ContractViolation(this + " is swappable, and cannot intercept " + service);
     }
-    return declare(service);
+    Route route = declare(service);
+    if (earlier.stream().anyMatch(it -> it.route() == route)) {
+      throw new ContractViolation(this + " intercepts the same calls of " + service + " twice");
+    }
+    return route;
   }
 
   @Override

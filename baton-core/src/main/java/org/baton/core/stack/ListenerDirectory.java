@@ -27,6 +27,10 @@ final class ListenerDirectory {
     return modules.remove(moduleId);
   }
 
+  @Nullable InstalledModule findModule(long moduleId) {
+    return modules.get(moduleId);
+  }
+
   boolean contains(long moduleId) {
     return modules.containsKey(moduleId);
   }

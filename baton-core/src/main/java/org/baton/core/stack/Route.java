@@ -1,5 +1,6 @@
 package org.baton.core.stack;
 
+import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,11 @@ final class Route {
   private final Service<?, ?, ?> service;
   private final ArrayDeque<Call> waitingRequests = new ArrayDeque<>();
   private final List<Handler> subscribers = new ArrayList<>();
+
+  /** Supervised interceptors come and go. They are next to the provider, in the order of calls. */
+  private final List<Handler> requestInterceptors = new ArrayList<>();
+
+  private final List<Handler> notificationInterceptors = new ArrayList<>();
   private Endpoint requestEntry = this::routeRequest;
   private Endpoint notificationEntry = this::routeNotification;
   private @Nullable Handler provider;
@@ -67,9 +73,56 @@ final class Route {
     subscribers.removeIf(subscriber -> subscriber.module() == module);
     waitingRequests.stream().filter(call -> call.getCaller() == module).forEach(Call::discard);
     waitingRequests.removeIf(call -> call.getCaller() == module);
+    unbindModule(module);
+  }
+
+  /** No further call goes to {@code module} as the provider or as an interceptor. */
+  void unbindModule(InstalledModule module) {
+    requestInterceptors.removeIf(interceptor -> interceptor.module() == module);
+    notificationInterceptors.removeIf(interceptor -> interceptor.module() == module);
     if (isProvidedBy(module)) {
       unbind();
     }
+  }
+
+  void addRequestInterceptor(Handler interceptor) {
+    requestInterceptors.add(interceptor);
+  }
+
+  void addNotificationInterceptor(Handler interceptor) {
+    notificationInterceptors.add(interceptor);
+  }
+
+  boolean isInterceptedBy(InstalledModule module) {
+    return Stream.concat(requestInterceptors.stream(), notificationInterceptors.stream())
+        .anyMatch(interceptor -> interceptor.module() == module);
+  }
+
+  /** Returns where the supervised interceptor {@code module} passes requests on. */
+  Endpoint getRequestEndpointAfter(InstalledModule module) {
+    return call -> findSuccessor(requestInterceptors, module, this::routeToProvider).route(call);
+  }
+
+  /** Returns where the supervised interceptor {@code module} passes notifications on. */
+  Endpoint getNotificationEndpointAfter(InstalledModule module) {
+    return call -> findSuccessor(notificationInterceptors, module, notificationEntry).route(call);
+  }
+
+  /** Returns where the provider sends its notifications. */
+  Endpoint getNotifierEntry() {
+    return notificationInterceptors.isEmpty()
+        ? notificationEntry
+        : notificationInterceptors.getFirst();
+  }
+
+  /** An interceptor that has been unbound passes the calls that it still holds to {@code last}. */
+  private static Endpoint findSuccessor(List<Handler> chain, InstalledModule module, Endpoint last) {
+    for (int index = chain.size() - 2; index >= 0; index--) {
+      if (chain.get(index).module() == module) {
+        return chain.get(index + 1);
+      }
+    }
+    return last;
   }
 
   boolean isProvidedBy(InstalledModule module) {
@@ -101,6 +154,10 @@ final class Route {
   }
 
   private @Nullable Handler routeRequest(Call call) {
+    return requestInterceptors.isEmpty() ? routeToProvider(call) : requestInterceptors.getFirst();
+  }
+
+  private @Nullable Handler routeToProvider(Call call) {
     if (provider != null) {
       return provider;
     }

@@ -37,7 +37,7 @@ final class ServiceHandles {
           @Override
           void enqueue(Invocation invocation) {
             if (route.isProvidedBy(owner)) {
-              owner.submitCall(route.getNotificationEntry(), invocation);
+              owner.submitCall(route.getNotifierEntry(), invocation);
             }
           }
         });
@@ -50,7 +50,7 @@ final class ServiceHandles {
         new Handle(owner, route) {
           @Override
           void enqueue(Invocation invocation) {
-            stack.enqueueContinuation(new Call(owner, next, invocation));
+            owner.submitContinuation(next, invocation);
           }
         });
   }

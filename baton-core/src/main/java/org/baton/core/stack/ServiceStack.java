@@ -112,28 +112,51 @@ public final class ServiceStack {
       Function<ModuleContext, ProtocolModule> constructor,
       Supervisor supervisor,
       HandlerTimeBudget.Account account) {
-    InstalledModule module = new InstalledModule(this, identity, supervisor, account);
+    Route route = getRoute(identity.scope().resolve(service));
+    // More requests can arrive during a suspension than a route holds.
+    launch(new InstalledModule(this, identity, supervisor, account), route, route::bindNullProvider, constructor);
+  }
+
+  /**
+   * Launches an interceptor, or the provider of a {@code service} that only supervised modules
+   * call. Their requests wait for it even during a suspension, in which they make no more.
+   */
+  public void launchComponent(
+      ModuleIdentity identity,
+      Optional<Service<?, ?, ?>> service,
+      Function<ModuleContext, ProtocolModule> constructor,
+      Supervisor supervisor,
+      HandlerTimeBudget.Account account) {
+    launch(new InstalledModule(this, identity, supervisor, account), service.map(this::getRoute).orElse(null), () -> {}, constructor);
+  }
+
+  private void launch(
+      InstalledModule module,
+      @Nullable Route route,
+      Runnable onDeferred,
+      Function<ModuleContext, ProtocolModule> constructor) {
     listeners.register(module);
-    Service<?, ?, ?> provided = identity.scope().resolve(service);
-    Route route = getRoute(provided);
-    unbind(provided);
+    if (route != null) {
+      route.unbind();
+    }
     // The constructor runs as a supervised handler. Both steps precede all queued calls, so that
     // the module misses no notification.
     continuations.add(Call.toTask(module, () -> module.construct(constructor)));
-    continuations.add(Call.toStep(module, () -> bindLaunched(module, route)));
+    continuations.add(Call.toStep(module, () -> bindLaunched(module, route, onDeferred)));
   }
 
-  private void bindLaunched(InstalledModule module, Route route) {
+  private void bindLaunched(InstalledModule module, @Nullable Route route, Runnable onDeferred) {
     if (!module.isConstructed()) {
-      // More requests can arrive during a suspension than a route holds.
-      route.bindNullProvider();
-      deferredCalls.add(Call.toStep(module, () -> bindLaunched(module, route)));
+      onDeferred.run();
+      deferredCalls.add(Call.toStep(module, () -> bindLaunched(module, route, onDeferred)));
       return;
     }
     try {
       module.validateProvidesOnly(route);
       module.validateRequirements();
-      route.unbind();
+      if (route != null) {
+        route.unbind();
+      }
       module.bindProviders();
       module.activate();
     } catch (ContractViolation violation) {
@@ -149,6 +172,29 @@ public final class ServiceStack {
   /** Binds {@code service} to a provider that discards all requests. */
   public void bindNullProvider(Service<?, ?, ?> service) {
     getRoute(service).bindNullProvider();
+  }
+
+  /** Makes a module neither a provider nor an interceptor. It still gets replies and notifications. */
+  public void unbindModule(long moduleId) {
+    InstalledModule module = listeners.findModule(moduleId);
+    if (module != null && module.isActive()) {
+      routes.values().forEach(route -> route.unbindModule(module));
+    } else {
+      remove(moduleId);
+    }
+  }
+
+  /** Queues {@code task} as a handler of a module, unless that has been removed. */
+  public void submitTask(long moduleId, Runnable task) {
+    InstalledModule module = listeners.findModule(moduleId);
+    if (module != null) {
+      enqueue(Call.toTask(module, task));
+    }
+  }
+
+  /** Forgets a service, after all modules that use it have been removed. */
+  public void removeService(Service<?, ?, ?> service) {
+    routes.remove(service.name());
   }
 
   /** Removes a module: it is unbound, and its calls and the calls to it are dropped. */

@@ -12,4 +12,9 @@ public interface Supervisor {
   default boolean permits(Service<?, ?, ?> service) {
     return true;
   }
+
+  /** Tells whether the module may intercept {@code service}. */
+  default boolean permitsInterception(Service<?, ?, ?> service) {
+    return false;
+  }
 }

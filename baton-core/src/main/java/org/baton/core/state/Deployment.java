@@ -102,10 +102,9 @@ public record Deployment(
     return installations.stream().anyMatch(Installation::awaitsStart);
   }
 
-  private static Set<String> collectJarHashes(Collection<ModuleSpec> modules) {
+  public static Set<String> collectJarHashes(Collection<ModuleSpec> modules) {
     return modules.stream()
-        .filter(ModuleSpec::hasArtifact)
-        .map(ModuleSpec::artifactHash)
+        .flatMap(module -> module.listArtifactHashes().stream())
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 

@@ -2,6 +2,7 @@ package org.baton.core.state;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.LongStream;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -66,9 +67,10 @@ final class DeploymentEditor {
         missExpiry);
   }
 
-  /** Gives a module a new instance. */
+  /** Gives the modules of a kind new instances. */
   void restart(ModuleKind kind) {
-    installations.put(kind, getInstallation(kind).withInstance(++lastModuleId));
+    Installation current = getInstallation(kind);
+    installations.put(kind, current.withInstances(++lastModuleId, reserveComponentIds(current.spec())));
   }
 
   void recordFailure(Command.RecordLocalFailure command) {
@@ -176,7 +178,11 @@ final class DeploymentEditor {
       return;
     }
     if (pending.proposal().mode() == SwapRequest.Mode.ROLLBACK) {
-      pending.modules().forEach(this::reinstall);
+      for (ModuleSpec module : pending.modules()) {
+        Installation replaced = getInstallation(module.kind());
+        reinstall(module);
+        keepUnchangedInstances(replaced);
+      }
     } else {
       replaceModules(pending.modules());
     }
@@ -193,12 +199,40 @@ final class DeploymentEditor {
         install(module, current.fallback());
       } else {
         install(module, current.spec());
+        keepUnchangedInstances(current);
         replacedModules.add(current.spec());
       }
     }
     if (!replacedModules.isEmpty()) {
       rollbackModules = List.copyOf(replacedModules);
     }
+  }
+
+  /**
+   * After a swap that changed only components, the other modules keep their instances. The
+   * interceptors are replaced together, because their order is that of their launches.
+   */
+  private void keepUnchangedInstances(Installation replaced) {
+    ModuleSpec oldSpec = replaced.spec();
+    Installation installed = getInstallation(oldSpec.kind());
+    ModuleSpec spec = installed.spec();
+    if (spec.equals(oldSpec) || !spec.listParts().getFirst().equals(oldSpec.listParts().getFirst())) {
+      return;
+    }
+    boolean keepsInterceptors = listInterceptors(spec).equals(listInterceptors(oldSpec));
+    List<Long> componentIds = new ArrayList<>(installed.componentIds());
+    for (int index = 0; index < componentIds.size(); index++) {
+      ModuleSpec.Component component = spec.components().get(index);
+      int oldIndex = oldSpec.components().indexOf(component);
+      if (oldIndex >= 0 && (keepsInterceptors || !component.isInterceptor())) {
+        componentIds.set(index, replaced.componentIds().get(oldIndex));
+      }
+    }
+    installations.put(spec.kind(), installed.withInstances(replaced.instanceId(), componentIds));
+  }
+
+  private static List<ModuleSpec.Component> listInterceptors(ModuleSpec spec) {
+    return spec.components().stream().filter(ModuleSpec.Component::isInterceptor).toList();
   }
 
   /** Installs an earlier module, and forgets the current one, so that no rollback returns to it. */
@@ -271,16 +305,23 @@ final class DeploymentEditor {
   }
 
   private void install(ModuleSpec spec, ModuleSpec fallback) {
-    lastModuleId++;
-    installations.put(spec.kind(), new Installation(spec, fallback, lastModuleId, lastModuleId));
+    long id = ++lastModuleId;
+    installations.put(spec.kind(), new Installation(spec, fallback, id, id).withInstances(id, reserveComponentIds(spec)));
     if (spec.kind() == ModuleKind.TOTAL_ORDER) {
       missCount = 0;
     }
   }
 
   private long reserveTrialIds() {
-    lastModuleId += PendingSwap.TRIAL_MODULE_IDS;
-    return lastModuleId - PendingSwap.TRIAL_MODULE_IDS + 1;
+    long firstId = lastModuleId + 1;
+    lastModuleId += PendingSwap.countTrialIds(requireNonNull(swap).modules());
+    return firstId;
+  }
+
+  private List<Long> reserveComponentIds(ModuleSpec spec) {
+    long firstId = lastModuleId + 1;
+    lastModuleId += spec.components().size();
+    return LongStream.rangeClosed(firstId, lastModuleId).boxed().toList();
   }
 
   private boolean isPending(String swapId) {

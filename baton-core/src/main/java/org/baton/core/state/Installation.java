@@ -1,19 +1,21 @@
 package org.baton.core.state;
 
+import java.util.List;
 import java.util.Optional;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 
 /**
- * The module that provides one swappable service.
+ * The modules of one kind.
  *
  * @param fallback what replaces {@code spec} if it fails
- * @param installationId identifies this installation of {@code spec}; the id of its first instance
- * @param instanceId the id of the current instance, which changes with the roster
+ * @param installationId identifies this installation of {@code spec}, and increases with each
+ * @param instanceId the id of the main module's current instance. It changes with the roster, and not with a swap of components alone
  * @param lastFailure the last failure that was local to one host
  * @param awaitsStart the generation has inherited it, and it has yet to run on all nodes at once.
  *     Until then no view, joiner or archive waits for it, and only a failure on all nodes rolls it
  *     back
+ * @param componentIds the ids of the current instances of the components of {@code spec}
  */
 public record Installation(
     ModuleSpec spec,
@@ -21,7 +23,8 @@ public record Installation(
     long installationId,
     long instanceId,
     Optional<LocalFailure> lastFailure,
-    boolean awaitsStart) {
+    boolean awaitsStart,
+    List<Long> componentIds) {
   /**
    * A failure that the group remembers, because the process that saw it may end or lose its term.
    *
@@ -36,26 +39,26 @@ public record Installation(
   }
 
   public Installation(ModuleSpec spec, ModuleSpec fallback, long installationId, long instanceId) {
-    this(spec, fallback, installationId, instanceId, Optional.empty(), false);
+    this(spec, fallback, installationId, instanceId, Optional.empty(), false, List.of());
   }
 
-  Installation withInstance(long newInstanceId) {
+  Installation withInstances(long newInstanceId, List<Long> newComponentIds) {
     return new Installation(
-        spec, fallback, installationId, newInstanceId, lastFailure, awaitsStart);
+        spec, fallback, installationId, newInstanceId, lastFailure, awaitsStart, List.copyOf(newComponentIds));
   }
 
   Installation withFailure(LocalFailure failure) {
     return new Installation(
-        spec, fallback, installationId, instanceId, Optional.of(failure), awaitsStart);
+        spec, fallback, installationId, instanceId, Optional.of(failure), awaitsStart, componentIds);
   }
 
   /** Forgets the last failure, which a start on all nodes has refuted. */
   Installation withConfirmedStart() {
-    return new Installation(spec, fallback, installationId, instanceId);
+    return new Installation(spec, fallback, installationId, instanceId, Optional.empty(), false, componentIds);
   }
 
   Installation withPendingStart() {
-    return new Installation(spec, fallback, installationId, instanceId, lastFailure, true);
+    return new Installation(spec, fallback, installationId, instanceId, lastFailure, true, componentIds);
   }
 
   /** Tells whether a rollback would install different code or parameters. */

@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,11 +17,16 @@ import org.baton.api.Peer;
  */
 public record PendingSwap(
     SwapProposal proposal, List<ModuleSpec> modules, List<Long> approvals, long trialId) {
-  /** The ids that a trial reserves for its modules, and for the fixed modules that drive them. */
+  /** The first ids of a trial: for its main modules, and for the fixed modules that drive them. */
   public static final int TRIAL_MODULE_IDS = 8;
 
   public String getId() {
     return proposal.id();
+  }
+
+  /** Returns how many ids a trial of {@code modules} reserves. The last are the components'. */
+  public static int countTrialIds(Collection<ModuleSpec> modules) {
+    return TRIAL_MODULE_IDS + modules.stream().mapToInt(it -> it.components().size()).sum();
   }
 
   public boolean isInTrial() {

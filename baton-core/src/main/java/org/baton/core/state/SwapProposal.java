@@ -35,7 +35,7 @@ public record SwapProposal(
   }
 
   List<String> listJarHashes() {
-    return modules.stream().filter(ModuleSpec::hasArtifact).map(ModuleSpec::artifactHash).toList();
+    return List.copyOf(Deployment.collectJarHashes(modules));
   }
 
   public SwapRequest toRequest() {

@@ -61,7 +61,8 @@ record Authorization(long expiryMillis, byte[] certificateChain, byte[] signatur
           case DRY_RUN -> 1;
           case ROLLBACK -> 2;
         };
-    var modules = request.modules().stream().map(Authorization::toSignedModule).toList();
+    // A request has one main module of each kind, so a repeated kind is that of a component.
+    var modules = request.listParts().stream().map(Authorization::toSignedModule).toList();
     byte[] statement =
         Codec.ofFixedLayout(Statement.class)
             .encode(new Statement(PURPOSE, group, request.id(), mode, modules, expiryMillis));

@@ -33,6 +33,8 @@ final class Factories {
     this.source = source;
     for (ModuleFactory factory : ServiceLoader.load(ModuleFactory.class, loader)) {
       ModuleDescription module = requireNonNull(factory.describe(), "describe() returned null");
+      // A member calls it again on a thread that cannot be abandoned.
+      requireNonNull(factory.describeServices(), "describeServices() returned null");
       if (listModules().stream().anyMatch(other -> isNamed(other, module.kind(), module.name()))) {
         throw new ServiceConfigurationError(source + " has two modules named " + module.name());
       }

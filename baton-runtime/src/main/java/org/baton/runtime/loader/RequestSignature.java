@@ -120,7 +120,7 @@ final class RequestSignature {
       throws Refused {
     String cause = "no request names its hash, " + hash;
     for (SwapRequest request : requests) {
-      if (request.modules().stream().anyMatch(spec -> spec.artifactHash().equals(hash))) {
+      if (request.listParts().stream().anyMatch(spec -> spec.artifactHash().equals(hash))) {
         try {
           verify(request, trust, group, /* checksExpiry= */ false);
           return;

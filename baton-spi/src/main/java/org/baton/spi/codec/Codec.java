@@ -1,5 +1,7 @@
 package org.baton.spi.codec;
 
+import java.lang.reflect.Type;
+
 import static java.util.Objects.requireNonNull;
 
 /**
@@ -7,7 +9,7 @@ import static java.util.Objects.requireNonNull;
  *
  * <p>A type is a record, or a sealed interface of records. A component is one of those, a {@code
  * boolean}, {@code int}, {@code long}, {@code double}, {@code String}, {@code byte[]} or enum, or a
- * {@code List}, {@code Map} or {@code Optional} of supported types. Types cannot be recursive.
+ * {@code Listener}, or a {@code List}, {@code Map} or {@code Optional} of supported types. Types cannot be recursive.
  *
  * <p>A record can gain components at its end. A reader skips the components that it does not know,
  * and gives those that the writer did not know their default: zero, false, empty, the first enum
@@ -16,12 +18,12 @@ import static java.util.Objects.requireNonNull;
  * does not know.
  */
 public final class Codec<T> {
-  private final Class<T> type;
+  private final Type type;
   private final Layout layout;
 
-  private Codec(Class<T> type, Layouts layouts) {
+  private Codec(Type type, Layouts layouts) {
     this.type = type;
-    this.layout = layouts.get(type);
+    this.layout = layouts.deriveComponent(type);
   }
 
   /**
@@ -30,6 +32,11 @@ public final class Codec<T> {
    * @throws IllegalArgumentException if the type is not supported
    */
   public static <T> Codec<T> of(Class<T> type) {
+    return new Codec<>(type, Layouts.EXTENSIBLE);
+  }
+
+  /** Like {@link #of}, for any type that a record's component can have. */
+  public static Codec<Object> ofComponent(Type type) {
     return new Codec<>(type, Layouts.EXTENSIBLE);
   }
 
@@ -52,6 +59,7 @@ public final class Codec<T> {
    *
    * @throws MalformedMessageException if they are not the encoding of a value
    */
+  @SuppressWarnings("unchecked") // The layout was derived from T.
   public T decode(byte[] bytes) {
     WireReader reader = new WireReader(bytes);
     Object value;
@@ -61,12 +69,16 @@ public final class Codec<T> {
       throw e;
     } catch (RuntimeException e) {
       // A record's constructor has rejected its components.
-      throw new MalformedMessageException("invalid " + type.getSimpleName(), e);
+      throw new MalformedMessageException("invalid " + getTypeName(), e);
     }
     if (reader.getRemainingBytes() > 0) {
       throw new MalformedMessageException(
-          reader.getRemainingBytes() + " bytes follow the " + type.getSimpleName());
+          reader.getRemainingBytes() + " bytes follow the " + getTypeName());
     }
-    return type.cast(value);
+    return (T) value;
+  }
+
+  private String getTypeName() {
+    return type instanceof Class<?> plain ? plain.getSimpleName() : type.getTypeName();
   }
 }

@@ -1,5 +1,6 @@
 package org.baton.spi.codec;
 
+import org.baton.spi.Listener;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
@@ -89,6 +90,9 @@ final class Layouts extends ClassValue<Layout> {
       }
       if (generic.getRawType().equals(Map.class)) {
         return deriveMap(deriveComponent(arguments[0]), deriveComponent(arguments[1]));
+      }
+      if (generic.getRawType().equals(Listener.class)) {
+        return get(Listener.class);
       }
       if (generic.getRawType().equals(Optional.class)) {
         return deriveOptional(deriveComponent(arguments[0]));

@@ -40,7 +40,7 @@ public interface BlockStore {
    */
   void keepConnected(List<Peer> peers);
 
-  /** Does nothing, because the members of a node share every block. Modules of SPI 1 call it. */
+  /** Does nothing, because the members of a node share every block. Older modules call it. */
   void share(BlockId block);
 
   /** Tells whether this member has received the block. */

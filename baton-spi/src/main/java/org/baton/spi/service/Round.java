@@ -5,7 +5,7 @@ package org.baton.spi.service;
  *
  * @param epoch identifies the set of voters
  * @param term increases with each forced recovery
- * @param attempt always 0; modules of SPI 1 may refer to it
+ * @param attempt always 0; stored records have it
  * @param ownerId the member that opened the round, or 0 for the first round of an epoch
  */
 public record Round(long epoch, long term, long attempt, long ownerId)

@@ -113,8 +113,7 @@ final class ArchivedJars {
   }
 
   private List<String> listUnsyncedHashes(List<ModuleSpec> modules) {
-    return modules.stream()
-        .map(ModuleSpec::artifactHash)
+    return Deployment.collectJarHashes(modules).stream()
         .filter(retainedHashes::contains)
         .filter(hash -> !writes.containsKey(hash) || !writes.get(hash).isSynced())
         .toList();

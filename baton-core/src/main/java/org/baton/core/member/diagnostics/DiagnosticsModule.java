@@ -213,7 +213,7 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
         findStall(health.map(GroupHealth::maxSendWaitNanos).orElse(0L)),
         deployment == null
             ? List.of()
-            : deployment.getAcceptedModules().stream().filter(ModuleSpec::hasArtifact).toList());
+            : deployment.getAcceptedModules().stream().filter(it -> !it.listArtifactHashes().isEmpty()).toList());
   }
 
   private Optional<Stall> findStall(long maxSendWaitNanos) {

@@ -2,6 +2,7 @@ package org.baton.core.member.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.baton.core.node.compose.LoadedPart;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -63,13 +64,13 @@ public final class JarLibrary implements ProtocolModule {
     }
   }
 
-  private record Waiter(ModuleSpec spec, Results results) {}
+  private record Waiter(ModuleSpec spec, CompositionLoad load) {}
 
   private static final class Code {
     final ModuleSpec spec;
     final List<Waiter> waiters = new ArrayList<>();
     boolean loading;
-    @Nullable ModuleFactory factory;
+    @Nullable LoadedPart part;
 
     Code(ModuleSpec spec) {
       this.spec = spec;
@@ -126,12 +127,17 @@ public final class JarLibrary implements ProtocolModule {
   }
 
   private void loadModule(ModuleSpec spec, Results results) {
+    CompositionLoad load = new CompositionLoad(spec, results);
+    spec.listParts().forEach(part -> loadPart(part, load));
+  }
+
+  private void loadPart(ModuleSpec spec, CompositionLoad load) {
     Code code = codes.computeIfAbsent(CodeKey.of(spec), _ -> new Code(spec));
-    if (code.factory != null) {
-      results.onLoaded(spec, code.factory);
+    if (code.part != null) {
+      load.addPart(spec, code.part);
       return;
     }
-    code.waiters.add(new Waiter(spec, results));
+    code.waiters.add(new Waiter(spec, load));
     if (!spec.hasArtifact()) {
       startLoading(code, null);
       return;
@@ -153,7 +159,7 @@ public final class JarLibrary implements ProtocolModule {
 
   /** Tells whether the group retains the jar with this hash. */
   public boolean isRetained(String hash) {
-    return retainedModules.stream().anyMatch(spec -> spec.artifactHash().equals(hash));
+    return retainedModules.stream().anyMatch(spec -> spec.listArtifactHashes().contains(hash));
   }
 
   /** Returns a blocking reader of the jar with this hash, if this member holds all of it. */
@@ -164,9 +170,7 @@ public final class JarLibrary implements ProtocolModule {
   }
 
   private void fetchRetainedJars() {
-    retainedModules.stream()
-        .filter(ModuleSpec::hasArtifact)
-        .forEach(spec -> fetchJar(spec.artifactHash()));
+    Deployment.collectJarHashes(retainedModules).forEach(this::fetchJar);
   }
 
   /** Asks the other members and the data directory at once, so that a slow disk delays nothing. */
@@ -207,9 +211,9 @@ public final class JarLibrary implements ProtocolModule {
 
   /** Holds the jars of a local request until {@link #unpinJars}. */
   public void pinJars(SwapRequest request) {
-    pinnedModules.put(request.id(), request.modules());
+    pinnedModules.put(request.id(), request.listParts());
     for (Artifact jar : request.artifacts()) {
-      if (request.modules().stream().anyMatch(it -> it.artifactHash().equals(jar.getHash()))) {
+      if (request.listParts().stream().anyMatch(it -> it.artifactHash().equals(jar.getHash()))) {
         jars.addJar(jar.getHash(), output -> jar.openStream().transferTo(output));
       }
     }
@@ -228,7 +232,8 @@ public final class JarLibrary implements ProtocolModule {
   }
 
   private void dropUnusedCode() {
-    List<ModuleSpec> used = new ArrayList<>(retainedModules);
+    List<ModuleSpec> used = new ArrayList<>();
+    retainedModules.forEach(spec -> used.addAll(spec.listParts()));
     pinnedModules.values().forEach(used::addAll);
     codes.keySet().retainAll(used.stream().map(CodeKey::of).toList());
     jars.retainOnly(used.stream().map(ModuleSpec::artifactHash).collect(Collectors.toSet()));
@@ -278,12 +283,12 @@ public final class JarLibrary implements ProtocolModule {
           }
           heapPermits.acquire(chunkCount);
           try {
-            return loader.load(code.spec, jar == null ? null : readJar(hash, jar));
+            return LoadedPart.of(loader.load(code.spec, jar == null ? null : readJar(hash, jar)));
           } finally {
             heapPermits.release(chunkCount);
           }
         },
-        factory -> finishLoading(code, factory),
+        part -> finishLoading(code, part),
         failure -> {
           failLoading(code, describeFailure(failure));
           if (jar != null && failure instanceof IOException) {
@@ -312,10 +317,10 @@ public final class JarLibrary implements ProtocolModule {
     }
   }
 
-  private void finishLoading(Code code, ModuleFactory factory) {
+  private void finishLoading(Code code, LoadedPart part) {
     if (codes.get(CodeKey.of(code.spec)) == code) {
-      code.factory = factory;
-      code.waiters.forEach(waiter -> waiter.results().onLoaded(waiter.spec(), factory));
+      code.part = part;
+      code.waiters.forEach(waiter -> waiter.load().addPart(waiter.spec(), part));
       code.waiters.clear();
     }
   }
@@ -324,7 +329,7 @@ public final class JarLibrary implements ProtocolModule {
   private void failLoading(Code code, String reason) {
     if (codes.remove(CodeKey.of(code.spec), code)) {
       LOG.warn("cannot load {}: {}", code.spec, reason);
-      code.waiters.forEach(waiter -> waiter.results().onLoadFailed(waiter.spec(), reason));
+      code.waiters.forEach(waiter -> waiter.load().fail(reason));
     }
   }
 

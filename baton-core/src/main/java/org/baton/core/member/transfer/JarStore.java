@@ -198,7 +198,7 @@ final class JarStore implements ChunkTransfer.Owner {
 
   private Optional<PendingSwap> findSwap(String hash) {
     return pendingSwap.filter(
-        swap -> swap.modules().stream().anyMatch(it -> it.artifactHash().equals(hash)));
+        swap -> swap.modules().stream().anyMatch(it -> it.listArtifactHashes().contains(hash)));
   }
 
   /** Tries the parent, and then alternates between a random voter and the initiator. */

@@ -103,9 +103,10 @@ public final class EndorserModule
 
   @Override
   public void onState(GroupState state, Roster newRoster) {
+    long previousInstallationId = installation == null ? 0 : installation.installationId();
     installation = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER);
     awaitsStarts = state.deployment().awaitsStarts();
-    if (installation.installationId() > instanceId) {
+    if (installation.installationId() != previousInstallationId) {
       excusedMissCount = 0;
       steadyMissCount = 0;
     }

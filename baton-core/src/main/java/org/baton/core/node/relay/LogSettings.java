@@ -37,7 +37,7 @@ public record LogSettings(
         MILLISECONDS.toNanos(parameters.getInt("relay_timeout_ms", 20, 1, 1000)));
   }
 
-  /** A module of SPI 1 may give the same names its own ranges. */
+  /** A stored module of an earlier release may have given the same names its own ranges. */
   static LogSettings readOrDefault(ModuleSpec orderModule, Roster roster) {
     try {
       return read(new Parameters(orderModule.parameters()), roster);

@@ -1,5 +1,6 @@
 package org.baton.core.node.swap;
 
+import org.baton.core.state.Deployment;
 import java.util.List;
 import java.util.Set;
 import org.baton.api.ModuleSpec;
@@ -49,7 +50,7 @@ final class ApprovalWaiver {
 
   /** After the commit, delivery would wait until a majority of the archives has the jars. */
   private static boolean awaitsArchives(PendingSwap swap, GroupState state) {
-    if (swap.isInTrial() || swap.modules().stream().noneMatch(ModuleSpec::hasArtifact)) {
+    if (swap.isInTrial() || Deployment.collectJarHashes(swap.modules()).isEmpty()) {
       return false;
     }
     List<Peer> archiveMembers =

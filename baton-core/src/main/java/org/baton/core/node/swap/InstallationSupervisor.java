@@ -3,6 +3,7 @@ package org.baton.core.node.swap;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.baton.core.state.Installation;
 import java.util.Optional;
 import org.baton.core.service.ModuleFault;
 import org.baton.core.stack.HandlerTimeBudget;
@@ -19,7 +20,7 @@ final class InstallationSupervisor {
   /** A fault is forgotten once the restarted module has run for this long. */
   private static final long FAULT_EXPIRY_NANOS = HOURS.toNanos(1);
 
-  private final long installationId;
+  private long installationId;
   private final Clock clock;
   private final HandlerTimeBudget.Account timeAccount = new HandlerTimeBudget.Account();
   private @Nullable String faultReason;
@@ -33,8 +34,18 @@ final class InstallationSupervisor {
     this.clock = clock;
   }
 
-  long getInstallationId() {
-    return installationId;
+  /**
+   * Tells whether this supervises {@code installation}. It follows a swap of components, because
+   * the main instance continues. That swap clears the faults, but a stopped instance stays stopped.
+   */
+  boolean follow(Installation installation) {
+    if (installation.installationId() != installationId
+        && installation.instanceId() == lastInstanceId) {
+      installationId = installation.installationId();
+      faultReason = null;
+      restartNanos = clock.getNanos();
+    }
+    return installation.installationId() == installationId;
   }
 
   HandlerTimeBudget.Account getTimeAccount() {

@@ -11,7 +11,7 @@ import org.baton.api.Peer;
 import org.baton.core.service.Group;
 import org.baton.core.service.ModuleFault;
 import org.baton.core.stack.FixedModuleContext;
-import org.baton.core.stack.ModuleIdentity;
+import org.baton.core.stack.Scope;
 import org.baton.core.stack.ServiceStack;
 import org.baton.core.state.Command;
 import org.baton.core.state.Deployment;
@@ -22,7 +22,6 @@ import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.Roster;
-import org.baton.spi.Service;
 import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,7 +38,9 @@ final class RunningModules {
   /** An instance retires after this long even if a member lags, because repair serves that one. */
   private static final long MAX_OVERLAP_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
-  private record Retiring(Installation installation, long slotIndex, long sinceNanos) {}
+  private record Running(RunningComposition modules, InstallationSupervisor supervisor) {}
+
+  private record Retiring(Running instance, long slotIndex, long sinceNanos) {}
 
   /** A multicast instance that must be replaced when the roles of {@code roster} change. */
   private record FixedRoles(long instanceId, Roster roster) {
@@ -59,7 +60,7 @@ final class RunningModules {
   private final Switchover switchover;
   private final Runnable onFault;
   private final Counters.Counter faultCount;
-  private final Map<ModuleKind, Installation> running = new EnumMap<>(ModuleKind.class);
+  private final Map<ModuleKind, Running> running = new EnumMap<>(ModuleKind.class);
   private final Map<ModuleKind, InstallationSupervisor> supervisors =
       new EnumMap<>(ModuleKind.class);
   private final ArrayDeque<Retiring> retiring = new ArrayDeque<>();
@@ -122,7 +123,10 @@ final class RunningModules {
     while (!retiring.isEmpty()
         && (retiring.element().slotIndex() < stableSlot
             || clock.getNanos() - retiring.element().sinceNanos() > MAX_OVERLAP_NANOS)) {
-      stack.remove(retiring.remove().installation().instanceId());
+      retiring.remove().instance().modules().removeAll();
+    }
+    for (Running current : running.values()) {
+      current.modules().removeComponentsReplacedBefore(clock.getNanos() - MAX_OVERLAP_NANOS);
     }
   }
 
@@ -137,70 +141,105 @@ final class RunningModules {
     if (isRunning(installation)) {
       return;
     }
-    Installation replaced = running.remove(kind);
-    if (replaced != null) {
-      retiring.add(new Retiring(replaced, group.getExecutedSlot(), clock.getNanos()));
+    Running current = running.get(kind);
+    if (current != null && current.modules().getMainId() == installation.instanceId()) {
+      replaceComponents(current, installation, roster);
+      return;
     }
-    Service<?, ?, ?> service = SwappableServices.getService(kind);
+    if (current != null) {
+      running.remove(kind);
+      current.modules().removeInterceptors();
+      retiring.add(new Retiring(current, group.getExecutedSlot(), clock.getNanos()));
+    }
     String failure = loaded.takeFailure(spec);
     if (failure != null) {
-
       recordFault(supervisor, SwappableServices.describeFault(delegate, failure));
     }
     ModuleFactory factory =
         supervisor.canStart(installation.instanceId()) ? loaded.findFactory(spec) : null;
     if (factory == null) {
       // The fixed modules repair whatever the service loses until then.
-      stack.bindNullProvider(service);
+      stack.bindNullProvider(SwappableServices.getService(kind));
       return;
     }
-    running.put(kind, installation);
+    RunningComposition modules =
+        new RunningComposition(
+            stack,
+            installation.instanceId(),
+            Scope.LIVE,
+            supervisor.getTimeAccount(),
+            (prefix, cause) -> onModuleFault(spec, supervisor, prefix, cause));
+    running.put(kind, new Running(modules, supervisor));
     supervisor.recordStart(installation.instanceId());
-    stack.launch(
-        new ModuleIdentity(installation.instanceId(), spec.name()),
-        service,
-        SwappableServices.bindConstructor(
-            factory,
-            spec,
-            roster,
-            () -> fixedRoles = new FixedRoles(installation.instanceId(), roster)),
-        SwappableServices.createSupervisor(kind, cause -> onModuleFault(spec, supervisor, cause)),
-        supervisor.getTimeAccount());
+    launchMissingModules(modules, installation, factory, roster);
     switchover.onProviderReplaced(kind);
   }
 
-  boolean isRunning(Installation installation) {
-    Installation current = running.get(installation.spec().kind());
-    return current != null && current.instanceId() == installation.instanceId();
+  /** The switch is at the commit even if a successor is still loading. Its requests wait. */
+  private void replaceComponents(Running current, Installation installation, Roster roster) {
+    ModuleSpec spec = installation.spec();
+    current.modules().unbindOtherComponents(installation.componentIds(), clock.getNanos());
+    String failure = loaded.takeFailure(spec);
+    if (failure != null) {
+      stopInstances(spec.kind(), current.supervisor());
+      recordFault(current.supervisor(), SwappableServices.describeFault(delegate, failure));
+      return;
+    }
+    ModuleFactory factory = loaded.findFactory(spec);
+    if (factory != null) {
+      launchMissingModules(current.modules(), installation, factory, roster);
+    }
   }
 
-  /** Replaces the supervisor of an earlier installation. */
+  private void launchMissingModules(
+      RunningComposition modules, Installation installation, ModuleFactory factory, Roster roster) {
+    modules.launchMissingModules(
+        installation.spec(),
+        factory,
+        installation.componentIds(),
+        roster,
+        () -> fixedRoles = new FixedRoles(installation.instanceId(), roster));
+  }
+
+  boolean isRunning(Installation installation) {
+    Running current = running.get(installation.spec().kind());
+    return current != null
+        && current.modules().getMainId() == installation.instanceId()
+        && current.modules().hasLaunched(installation.componentIds());
+  }
+
+  /** Replaces the supervisor of an earlier installation, unless its main instance continues. */
   private InstallationSupervisor getSupervisor(Installation current) {
     InstallationSupervisor supervisor = supervisors.get(current.spec().kind());
-    if (supervisor == null || supervisor.getInstallationId() != current.installationId()) {
+    if (supervisor == null || !supervisor.follow(current)) {
       supervisor = new InstallationSupervisor(current.installationId(), clock);
       supervisors.put(current.spec().kind(), supervisor);
     }
     return supervisor;
   }
 
-  /** Stops every instance of the installation, because each would fail in turn. */
-  private void onModuleFault(ModuleSpec spec, InstallationSupervisor supervisor, Throwable cause) {
-    LOG.error("{}: the module {} failed", delegate, spec, cause);
+  private void onModuleFault(
+      ModuleSpec spec, InstallationSupervisor supervisor, String prefix, Throwable cause) {
+    LOG.error("{}: {}the module {} failed", delegate, prefix, spec.listParts().getFirst(), cause);
     faultCount.increment();
+    stopInstances(spec.kind(), supervisor);
+    recordFault(supervisor, SwappableServices.describeFault(delegate, prefix, cause));
+  }
+
+  /** Stops every instance of an installation, because each would fail in turn. */
+  private void stopInstances(ModuleKind kind, InstallationSupervisor supervisor) {
     for (Retiring replaced : retiring) {
-      if (replaced.installation().installationId() == supervisor.getInstallationId()) {
-        stack.remove(replaced.installation().instanceId());
+      if (replaced.instance().supervisor() == supervisor) {
+        replaced.instance().modules().removeAll();
       }
     }
-    Installation current = running.get(spec.kind());
-    if (current != null && current.installationId() == supervisor.getInstallationId()) {
-      running.remove(spec.kind());
-      stack.remove(current.instanceId());
-      stack.bindNullProvider(SwappableServices.getService(spec.kind()));
-      switchover.onProviderReplaced(spec.kind());
+    Running current = running.get(kind);
+    if (current != null && current.supervisor() == supervisor) {
+      running.remove(kind);
+      current.modules().removeAll();
+      stack.bindNullProvider(SwappableServices.getService(kind));
+      switchover.onProviderReplaced(kind);
     }
-    recordFault(supervisor, SwappableServices.describeFault(delegate, cause));
   }
 
   private void recordFault(InstallationSupervisor supervisor, String reason) {

@@ -1,5 +1,8 @@
 package org.baton.core.node.swap;
 
+import org.baton.core.node.compose.LoadedPart;
+import org.baton.core.platform.ModuleLoader;
+import org.baton.spi.ModuleServices;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -7,8 +10,6 @@ import java.util.regex.Pattern;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
-import org.baton.core.node.adapter.AdaptingContext;
-import org.baton.core.node.adapter.MulticastContext;
 import org.baton.core.node.relay.LogSettings;
 import org.baton.core.stack.Supervisor;
 import org.baton.spi.ModuleContext;
@@ -52,8 +53,15 @@ public final class SwappableServices {
     };
   }
 
-  /** Confines a module to the common services and to those of its kind, in a trial too. */
-  static Supervisor createSupervisor(ModuleKind kind, Consumer<Throwable> faultHandler) {
+  /**
+   * Confines a module to the common services, those of its kind and its {@code bridgedServices}, in
+   * a trial too.
+   */
+  static Supervisor createSupervisor(
+      ModuleKind kind,
+      ModuleServices.Role role,
+      List<Service<?, ?, ?>> bridgedServices,
+      Consumer<Throwable> faultHandler) {
     List<Service<?, ?, ?>> ownServices =
         switch (kind) {
           case FAILURE_DETECTOR -> List.of();
@@ -68,49 +76,57 @@ public final class SwappableServices {
 
       @Override
       public boolean permits(Service<?, ?, ?> service) {
-        return COMMON_SERVICES.contains(service) || ownServices.contains(service);
+        return COMMON_SERVICES.contains(service)
+            || ownServices.contains(service)
+            || bridgedServices.contains(service);
+      }
+
+      @Override
+      public boolean permitsInterception(Service<?, ?, ?> service) {
+        return role == ModuleServices.Role.INTERCEPTOR
+            && (service.equals(getService(kind)) || bridgedServices.contains(service));
       }
     };
   }
 
-  /** Returns the function that constructs an instance, and refuses parameters that it ignores. */
+  /** Returns the constructor of an instance that runs apart from the other modules of its kind. */
   public static Function<ModuleContext, ProtocolModule> bindConstructor(
       ModuleFactory factory, ModuleSpec spec, Roster roster) {
-    return bindConstructor(factory, spec, roster, () -> {});
+    try {
+      return bindConstructor(LoadedPart.of(factory), spec, roster, 0, () -> {});
+    } catch (ModuleLoader.Refused e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
   }
 
-  /** {@code onFixedRoles} runs for a multicast instance that does not accept new roles. */
+  /**
+   * Returns the function that constructs an instance, and refuses parameters that it ignores.
+   *
+   * @param onFixedRoles runs for a multicast instance that does not accept new roles
+   */
   static Function<ModuleContext, ProtocolModule> bindConstructor(
-      ModuleFactory factory, ModuleSpec spec, Roster roster, Runnable onFixedRoles) {
-    return context -> {
+      LoadedPart part, ModuleSpec spec, Roster roster, long mainId, Runnable onFixedRoles) {
+    boolean isMain = part.services().role() == ModuleServices.Role.MAIN;
+    return stackContext -> {
+      ModuleContext context = part.wrapContext(stackContext, mainId);
+      if (isMain && spec.kind() == ModuleKind.RELIABLE_MULTICAST) {
+        context = new MulticastContext(context, roster, onFixedRoles);
+      }
       Parameters parameters = new Parameters(spec.parameters());
-      ProtocolModule module =
-          switch (spec.kind()) {
-            case TOTAL_ORDER -> createOrderModule(factory, context, roster, parameters);
-            case RELIABLE_MULTICAST ->
-                factory.create(
-                    new MulticastContext(context, roster, onFixedRoles), roster, parameters);
-            case FAILURE_DETECTOR -> factory.create(context, roster, parameters);
-          };
+      ProtocolModule module = part.factory().create(context, roster, parameters);
+      if (isMain && spec.kind() == ModuleKind.TOTAL_ORDER) {
+        // Validates the log's parameters, and marks them as read.
+        LogSettings.read(parameters, roster);
+      }
       parameters.requireAllRead();
       return module;
     };
   }
 
-  private static ProtocolModule createOrderModule(
-      ModuleFactory factory, ModuleContext context, Roster roster, Parameters parameters) {
-    AdaptingContext adaptingContext = new AdaptingContext(context, roster);
-    ProtocolModule module = factory.create(adaptingContext, roster, parameters);
-    if (!adaptingContext.hasAdapter()) {
-      // Validates the log's parameters, and marks them as read.
-      LogSettings.read(parameters, roster);
-    }
-    return module;
-  }
-
   /** Describes a fault for the swap history. */
-  static String describeFault(Peer member, Throwable cause) {
-    return describeFault(member, REDUNDANT_CLASS_NAME.matcher(cause.toString()).replaceFirst(""));
+  static String describeFault(Peer member, String prefix, Throwable cause) {
+    return describeFault(
+        member, prefix + REDUNDANT_CLASS_NAME.matcher(cause.toString()).replaceFirst(""));
   }
 
   /** Bounds the length, because the description is ordered and retained on every member. */

@@ -1,5 +1,10 @@
 package org.baton.core.node.swap;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -61,6 +66,7 @@ final class Trial {
   private final long firstModuleId;
   private final Consumer<String> failureHandler;
   private final Map<ModuleSpec, TrialDriver> drivers = new LinkedHashMap<>();
+  private final Map<ModuleSpec, RunningComposition> compositions = new LinkedHashMap<>();
   private final HandlerTimeBudget.Account timeAccount = new HandlerTimeBudget.Account();
   private @Nullable BlockStoreModule store;
 
@@ -91,19 +97,31 @@ final class Trial {
     stack.declareSwappable(scope.resolve(service));
     drivers.put(spec, installDriver(spec.kind(), scope));
     stack.start();
-    stack.launch(
-        new ModuleIdentity(getModuleId(spec.kind()), spec.name(), scope),
-        service,
-        SwappableServices.bindConstructor(factory, spec, roster),
-        SwappableServices.createSupervisor(
-            spec.kind(),
-            cause -> {
-              LOG.warn("{}: the trial of {} failed", local.member(), spec, cause);
-              stack.bindNullProvider(scope.resolve(service));
-              failureHandler.accept(
-                  spec + " failed " + SwappableServices.describeFault(local.member(), cause));
-            }),
-        timeAccount);
+    long firstComponentId = firstModuleId + PendingSwap.countTrialIds(compositions.keySet());
+    RunningComposition modules =
+        new RunningComposition(
+            stack,
+            getModuleId(spec.kind()),
+            scope,
+            timeAccount,
+            (prefix, cause) -> onModuleFault(spec, scope.resolve(service), prefix, cause));
+    compositions.put(spec, modules);
+    List<Long> componentIds =
+        LongStream.range(firstComponentId, firstComponentId + spec.components().size()).boxed().toList();
+    modules.launchMissingModules(spec, factory, componentIds, roster, () -> {});
+  }
+
+  private void onModuleFault(
+      ModuleSpec spec, Service<?, ?, ?> service, String prefix, Throwable cause) {
+    LOG.warn("{}: the trial of {} failed", local.member(), spec, cause);
+    requireNonNull(compositions.get(spec)).removeAll();
+    stack.bindNullProvider(service);
+    failureHandler.accept(
+        spec + " failed " + SwappableServices.describeFault(local.member(), prefix, cause));
+  }
+
+  private boolean matchesAnyModule(ModuleSpec spec, Predicate<Long> idCondition) {
+    return requireNonNull(compositions.get(spec)).listModuleIds().stream().anyMatch(idCondition);
   }
 
   private long getModuleId(ModuleKind kind) {
@@ -122,7 +140,7 @@ final class Trial {
   /** A flood competes with the live traffic, so it must not last until the trial's timeout. */
   void failFloodingModules(Roster routingRoster) {
     for (ModuleSpec spec : drivers.keySet()) {
-      if (frames.hasGrowingBacklog(getModuleId(spec.kind()), routingRoster)) {
+      if (matchesAnyModule(spec, id -> frames.hasGrowingBacklog(id, routingRoster))) {
         failureHandler.accept(
             spec
                 + " failed "
@@ -135,7 +153,7 @@ final class Trial {
   @Nullable String findShortfall(Roster routingRoster) {
     for (Map.Entry<ModuleSpec, TrialDriver> entry : drivers.entrySet()) {
       String shortfall =
-          frames.hasLastingBacklog(getModuleId(entry.getKey().kind()), routingRoster)
+          matchesAnyModule(entry.getKey(), id -> frames.hasLastingBacklog(id, routingRoster))
               ? BACKLOG_SHORTFALL
               : entry.getValue().findShortfall();
       if (shortfall != null) {
@@ -146,6 +164,7 @@ final class Trial {
   }
 
   void close() {
+    compositions.values().forEach(RunningComposition::removeAll);
     for (int idOffset = 0; idOffset < PendingSwap.TRIAL_MODULE_IDS; idOffset++) {
       stack.remove(firstModuleId + idOffset);
     }

@@ -1,4 +1,4 @@
-package org.baton.protocols.order;
+package org.baton.consensus;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,9 +11,6 @@ import org.baton.spi.service.BlockId;
  * The state of one Paxos acceptor and learner: what it has accepted, and what it knows is chosen.
  */
 final class PaxosLog {
-  /** A learner that lags by more skips entries, whose blocks the stack has ordered by then. */
-  private static final int RETAINED_CHOSEN_ENTRIES = 256;
-
   /** The value that {@code ballot} proposed for the consensus instance {@code index}. */
   record Entry(long index, long ballot, List<BlockId> blocks) {
     Entry withBallot(long newBallot) {
@@ -81,7 +78,7 @@ final class PaxosLog {
     while (chosenIndex < lastIndex) {
       chosenValueHandler.accept(requireNonNull(entries.get(++chosenIndex)).blocks());
     }
-    discardUpTo(chosenIndex - RETAINED_CHOSEN_ENTRIES);
+    discardUpTo(chosenIndex - CommitteeConsensus.RETAINED_DECIDED_ENTRIES);
   }
 
   /**

@@ -3,9 +3,9 @@
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.example</groupId>
-  <artifactId>chain-order</artifactId>
+  <artifactId>atomic-broadcast</artifactId>
   <version>1.0.0</version>
-  <name>Example: chain order</name>
+  <name>Example: atomic broadcast over consensus</name>
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
@@ -24,7 +24,7 @@
   </dependencies>
 
   <build>
-    <finalName>chain-order</finalName>
+    <finalName>atomic-broadcast</finalName>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
@@ -32,7 +32,7 @@
         <configuration>
           <archive>
             <manifestEntries>
-              <Baton-SPI-Version>1</Baton-SPI-Version>
+              <Baton-SPI-Version>2</Baton-SPI-Version>
             </manifestEntries>
           </archive>
         </configuration>

@@ -4,6 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.baton.spi.ModuleFactory;
+import org.baton.spi.ProtocolModule;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,10 +29,9 @@ import org.baton.spi.service.Clock;
 import org.baton.spi.service.Randomness;
 import org.baton.spi.service.RunRange;
 import org.baton.spi.service.Transport;
-import org.junit.jupiter.api.Test;
 
 /** The stack would mask a disagreement, so this runs the instances on an adversarial network. */
-class MultiPaxosTest {
+class ConsensusOrderTest {
   private static final int BLOCK_COUNT = 30;
 
   private record Header(BlockId getId, int getRunCount) implements BlockHeader {
@@ -58,22 +62,22 @@ class MultiPaxosTest {
     final List<Object> listeners = new ArrayList<>();
     final Map<Integer, Long> alarms = new TreeMap<>();
     final Peer self;
-    final MultiPaxos module;
+    final ProtocolModule module;
+    @Nullable Agreement agreement;
     long nowNanos;
     long offeredCount;
+    boolean isConnected = true;
 
-    Instance(Roster roster, int committeeSize) {
+    Instance(ModuleFactory factory, Roster roster, int committeeSize) {
       self = roster.getSelf();
       module =
-          (MultiPaxos)
-              new MultiPaxos.Factory()
-                  .create(
+factory.create(
                       this, roster, new Parameters(Map.of("committee_size", "" + committeeSize)));
     }
 
     /** Each member gets its own lane, so that competing leaders propose different values. */
     void offerBlock() {
-      module.offerBlock(new Header(new BlockId(self.id(), ++offeredCount), 1));
+      requireNonNull(agreement).offerBlock(new Header(new BlockId(self.id(), ++offeredCount), 1));
     }
 
     void advanceTime(long millis) {
@@ -103,9 +107,11 @@ class MultiPaxosTest {
     public void send(
         List<Peer> destinations, Listener<Transport.Receiver> listener, byte[] message) {
       for (Peer destination : destinations) {
-        Object receiver =
-            requireNonNull(instances.get(destination)).listeners.get(listener.index());
-        messages.add(() -> ((Transport.Receiver) receiver).onMessage(self, message));
+        Instance target = requireNonNull(instances.get(destination));
+        if (target.isConnected) {
+          var receiver = (Transport.Receiver) target.listeners.get(listener.index());
+          messages.add(() -> receiver.onMessage(self, message));
+        }
       }
     }
 
@@ -135,7 +141,9 @@ class MultiPaxosTest {
     }
 
     @Override
-    public <Q> void provide(Service<Q, ?, ?> service, Q provider) {}
+    public <Q> void provide(Service<Q, ?, ?> service, Q provider) {
+ agreement = (Agreement) provider;
+}
 
     @Override
     public <R> Listener<R> listen(Service<?, R, ?> service, R handler) {
@@ -157,11 +165,16 @@ class MultiPaxosTest {
     }
   }
 
-  @Test
-  void outputsArePrefixesOfOneSequenceUnderLossReorderingAndCompetingLeaders() {
+  static List<ModuleFactory> listFactories() {
+    return List.of(new ConsensusOrderFactory.MultiPaxos(), new ConsensusOrderFactory.Raft());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFactories")
+  void outputsArePrefixesOfOneSequenceUnderLossReorderingAndCompetingLeaders(ModuleFactory factory) {
     int leaderChangeCount = 0;
     for (int seed = 1; seed <= 500; seed++) {
-      List<Instance> coordinators = startInstances(seed);
+      List<Instance> coordinators = startInstances(factory, seed);
       for (int step = 0; step < 1500; step++) {
         runAdversarialStep(coordinators.get(random.nextInt(3)));
       }
@@ -179,13 +192,31 @@ class MultiPaxosTest {
     assertThat(leaderChangeCount).isGreaterThan(500);
   }
 
-  private List<Instance> startInstances(int seed) {
+  @ParameterizedTest
+  @MethodSource("listFactories")
+  void learnerThatLagsBeyondTheRetainedEntriesSkipsTheOldest(ModuleFactory factory) {
+    List<Instance> coordinators = startInstances(factory, 2);
+    Instance leader = coordinators.getFirst();
+    Instance laggard = coordinators.getLast();
+    laggard.isConnected = false;
+    for (int blockIndex = 0; blockIndex < 400; blockIndex++) {
+      leader.offerBlock();
+      deliverMessages();
+    }
+    laggard.isConnected = true;
+    runWithoutFaults();
+
+    assertThat(leader.output).hasSize(400);
+    assertThat(laggard.output).isEqualTo(leader.output.subList(400 - 256, 400));
+  }
+
+  private List<Instance> startInstances(ModuleFactory factory, int seed) {
     random.setSeed(seed);
     TestGroup group = TestGroup.create(5);
     group
         .voters()
         .forEach(
-            voter -> instances.put(voter, new Instance(group.createRoster(voter), 3 + seed % 3)));
+            voter -> instances.put(voter, new Instance(factory, group.createRoster(voter), 3 + seed % 3)));
     instances.values().forEach(instance -> instance.module.start());
     return instances.values().stream().limit(3).toList();
   }
@@ -209,9 +240,13 @@ class MultiPaxosTest {
   private void runWithoutFaults() {
     for (int tick = 0; tick < 1000; tick++) {
       instances.values().forEach(instance -> instance.advanceTime(10));
-      while (!messages.isEmpty()) {
-        messages.removeFirst().run();
-      }
+      deliverMessages();
+    }
+  }
+
+  private void deliverMessages() {
+    while (!messages.isEmpty()) {
+      messages.removeFirst().run();
     }
   }
 }

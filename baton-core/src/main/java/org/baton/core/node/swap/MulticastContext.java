@@ -1,4 +1,4 @@
-package org.baton.core.node.adapter;
+package org.baton.core.node.swap;
 
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
@@ -12,13 +12,13 @@ import org.baton.spi.service.Run;
  * The context of a multicast module. It finds out whether the module accepts new roles, and keeps
  * the roles of other epochs from it.
  */
-public final class MulticastContext implements ModuleContext {
+final class MulticastContext implements ModuleContext {
   private final ModuleContext context;
   private final Roster roster;
   private final Runnable onFixedRoles;
 
-  /** {@code onFixedRoles} runs if new roles need a new instance, as for every module of SPI 1. */
-  public MulticastContext(ModuleContext context, Roster roster, Runnable onFixedRoles) {
+  /** {@code onFixedRoles} runs if new roles need a new instance. */
+  MulticastContext(ModuleContext context, Roster roster, Runnable onFixedRoles) {
     this.context = context;
     this.roster = roster;
     this.onFixedRoles = onFixedRoles;
