@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +22,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Restart;
@@ -144,6 +147,28 @@ final class Group implements Closeable {
 
   void broadcastCommand(Command command) {
     listLiveProcesses().forEach(process -> process.sendCommand(command));
+  }
+
+  /** Returns the replies of the running members that answer {@code command} in time. */
+  <R extends Report> Map<MemberProcess, R> pollMembers(
+      Command command, Class<R> type, ToLongFunction<R> getTimeNanos, Duration timeout)
+      throws InterruptedException {
+    long requestNanos = System.nanoTime();
+    List<MemberProcess> processes =
+        listLiveProcesses().stream().filter(process -> !process.isPaused()).toList();
+    processes.forEach(process -> process.sendCommand(command));
+    Function<MemberProcess, Optional<R>> findReply =
+        process ->
+            process
+                .findLastReport(type)
+                .filter(reply -> getTimeNanos.applyAsLong(reply) >= requestNanos);
+    waitUntil(
+        () -> processes.stream().allMatch(p -> !p.isLive() || findReply.apply(p).isPresent()),
+        timeout);
+
+    Map<MemberProcess, R> replies = new HashMap<>();
+    processes.forEach(p -> findReply.apply(p).ifPresent(reply -> replies.put(p, reply)));
+    return replies;
   }
 
   /** Evaluates {@code condition} under the monitor, after each report. False means a timeout. */
