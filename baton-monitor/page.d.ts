@@ -54,12 +54,14 @@ interface ModuleSpec {
   name: string;
   parameters: Record<string, string>;
   artifact_hash: string;
+  components: { name: string }[];
 }
 
 interface ModuleBindings {
   name: string;
   state: "FIXED" | "ACTIVE" | "TRIAL" | "RETIRING";
   provided_services: string[];
+  intercepted_services: string[];
   required_services: string[];
 }
 

@@ -88,6 +88,10 @@ public record ModuleSpec(
     return new ModuleSpec(kind, name, newParameters, artifactHash, components);
   }
 
+  public ModuleSpec withComponents(List<Component> newComponents) {
+    return new ModuleSpec(kind, name, parameters, artifactHash, newComponents);
+  }
+
   /** Adds {@code provider} as the provider of {@code service}, or replaces the present one. */
   public ModuleSpec withProvider(String service, ModuleSpec provider) {
     if (service.isEmpty()) {
@@ -107,7 +111,7 @@ public record ModuleSpec(
     if (!remaining.removeIf(component -> component.name.equals(componentName))) {
       throw new IllegalArgumentException(this + " has no component named '" + componentName + "'");
     }
-    return new ModuleSpec(kind, name, parameters, artifactHash, remaining);
+    return withComponents(remaining);
   }
 
   /** Tells whether the main module comes from a jar. */
@@ -144,7 +148,7 @@ public record ModuleSpec(
                 Stream.of(added))
             .distinct()
             .toList();
-    return new ModuleSpec(kind, name, parameters, artifactHash, updated);
+    return withComponents(updated);
   }
 
   private static Map<String, String> copyParameters(Map<String, String> parameters) {

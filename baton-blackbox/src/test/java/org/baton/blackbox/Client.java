@@ -137,7 +137,7 @@ final class Client implements Callable<Integer> {
       description = "Sets retentionBytes, and sendBufferBytes to an eighth. Default: as in Baton.")
   Integer retentionMebibytes;
 
-  @Option(names = "--jar", description = "The jar of examples/chain-order, to swap it in too.")
+  @Option(names = "--jar", description = "The jar of examples/atomic-broadcast, to swap it in too.")
   Path moduleJar;
 
   @Option(names = "--driven", hidden = true)

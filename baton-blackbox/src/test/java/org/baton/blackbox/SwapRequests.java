@@ -14,7 +14,7 @@ import org.baton.api.SwapRequest;
 
 /** Draws swap requests of every documented kind. */
 final class SwapRequests {
-  static final String JAR_MODULE = "chain";
+  static final String JAR_MODULE = "atomic-broadcast";
 
   private static final String UNKNOWN_PARAMETER = "no_such_parameter";
 
@@ -54,7 +54,11 @@ final class SwapRequests {
   }
 
   SwapRequest createJarRequest() {
-    return SwapRequest.of(jar.selectModule(ModuleKind.TOTAL_ORDER, JAR_MODULE)).withArtifacts(jar);
+    String provider = random.nextBoolean() ? "raft-consensus" : "paxos-consensus";
+    ModuleSpec module =
+        jar.selectModule(ModuleKind.TOTAL_ORDER, JAR_MODULE)
+            .withProvider("Consensus", jar.selectModule(ModuleKind.TOTAL_ORDER, provider));
+    return SwapRequest.of(module).withArtifacts(jar);
   }
 
   static boolean mayComplete(SwapRequest request) {

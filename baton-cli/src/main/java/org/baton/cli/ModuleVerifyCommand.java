@@ -1,5 +1,6 @@
 package org.baton.cli;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -59,15 +60,35 @@ final class ModuleVerifyCommand implements Callable<Integer> {
       description = "A parameter of the module. May be repeated.")
   private Map<String, String> parameters = new TreeMap<>();
 
+  @Option(
+      names = "--with",
+      paramLabel = "FILE.jar",
+      description = "A jar with the main module or providers that it runs with. May be repeated.")
+  private List<String> companionJars = new ArrayList<>();
+
+  @Option(
+      names = "--allow-disagreement",
+      description = "Pass an order module whose participants output different orders.")
+  private boolean allowsDisagreement;
+
   @Override
   public Integer call() throws IOException {
     TraceLoggerProvider.install();
     PrintWriter output = command.commandLine().getOut();
     boolean allPassed = true;
-    for (ModuleFactory factory : selectFactories()) {
+    List<ModuleFactory> available =
+        isJar()
+            ? loadJar(source)
+            : selectByName(ModuleCatalog.getBuiltInFactories(), source, "the built-in modules");
+    List<ModuleFactory> companions = new ArrayList<>(available);
+    for (String jar : companionJars) {
+      companions.addAll(loadJar(jar));
+    }
+    for (ModuleFactory factory :
+        moduleName == null ? available : selectByName(available, moduleName, source)) {
       String name = factory.describe().name();
       output.println("verifying " + name + " (" + factory.describe().kind() + ")");
-      ModuleVerifier verifier = new ModuleVerifier(factory, parameters);
+      ModuleVerifier verifier = new ModuleVerifier(factory, parameters, companions, allowsDisagreement);
       boolean passed =
           seeds.runSeeds(
               seed -> verifier.verify(seed, seeds.getTraceOutput(output)),
@@ -80,20 +101,12 @@ final class ModuleVerifyCommand implements Callable<Integer> {
     return allPassed ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private List<ModuleFactory> selectFactories() throws IOException {
-    if (!isJar()) {
-      List<ModuleFactory> builtIn =
-          selectByName(ModuleCatalog.getBuiltInFactories(), source, "the built-in modules");
-      return moduleName == null ? builtIn : selectByName(builtIn, moduleName, source);
-    }
-    List<ModuleFactory> factories;
-    try (InputStream jar = Files.newInputStream(Path.of(source))) {
-      factories =
-          JarModuleLoader.loadFactories(new Artifact(jar.readNBytes(Artifact.MAX_BYTES + 1)));
+  private static List<ModuleFactory> loadJar(String file) throws IOException {
+    try (InputStream jar = Files.newInputStream(Path.of(file))) {
+      return JarModuleLoader.loadFactories(new Artifact(jar.readNBytes(Artifact.MAX_BYTES + 1)));
     } catch (ModuleLoader.Refused e) {
-      throw new IllegalArgumentException(source + ": " + e.getMessage(), e);
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
-    return moduleName == null ? factories : selectByName(factories, moduleName, source);
   }
 
   private boolean isJar() {
@@ -117,6 +130,10 @@ final class ModuleVerifyCommand implements Callable<Integer> {
     StringBuilder text = new StringBuilder("bin/baton module verify " + quote(source));
     if (isJar()) {
       text.append(" --module ").append(quote(name));
+    }
+    companionJars.forEach(jar -> text.append(" --with ").append(quote(jar)));
+    if (allowsDisagreement) {
+      text.append(" --allow-disagreement");
     }
     parameters.forEach(
         (key, value) -> text.append(" --parameter ").append(quote(key + "=" + value)));

@@ -85,11 +85,11 @@ class AdminCommandsTest extends AdminTestBase {
   void signJarsContinuesAfterAFailedTrial() throws Exception {
     Path marker = directory.resolve("fail");
     String failingJar =
-        new ExampleJar(directory)
+        ExampleJar.copyManual(directory)
             .replaceText(
-                ExampleJar.FACTORY_FILE,
-                "return new Chain",
-                "if (new java.io.File(\"%s\").exists()) throw new Error(\"planted\"); return new Chain"
+                ExampleJar.AUCTION_FILE,
+                "return new Batch",
+                "if (new java.io.File(\"%s\").exists()) throw new Error(\"planted\"); return new Batch"
                     .formatted(marker))
             .build();
     String jar = copyBuiltInModules().toString();
@@ -101,21 +101,21 @@ class AdminCommandsTest extends AdminTestBase {
         .containsSubsequence("planted", "validated: sequencer@");
   }
 
-  /** Only the second version reads {@code hop_count}, so the outcomes show which code ran. */
+  /** Only the second version reads {@code hold_ms}, so the outcomes show which code ran. */
   @Test
   void swapsBetweenTwoVersionsOfOneClassAndRecordsTheirHashesAndIndexes() throws Exception {
-    String firstJar = new ExampleJar(directory).build();
+    String firstJar = ExampleJar.copyManual(directory).build();
     String secondJar =
-        new ExampleJar(directory)
-            .replaceText(ExampleJar.FACTORY_FILE, "chain_length", "hop_count")
+        ExampleJar.copyManual(directory)
+            .replaceText(ExampleJar.AUCTION_FILE, "period_ms", "hold_ms")
             .build();
     Member sender = members.getLast();
 
-    run("swap", "--jar", firstJar, "--parameter=chain_length=2").assertExitCode(0);
+    run("swap", "--jar", firstJar, "--parameter=period_ms=2").assertExitCode(0);
     sender.multicast(new byte[1]).get();
-    assertThat(run("swap", "--jar", firstJar, "--parameter=hop_count=1").assertExitCode(1).output())
-        .contains("hop_count");
-    run("swap", "--jar", secondJar, "--parameter=hop_count=1").assertExitCode(0);
+    assertThat(run("swap", "--jar", firstJar, "--parameter=hold_ms=1").assertExitCode(1).output())
+        .contains("hold_ms");
+    run("swap", "--jar", secondJar, "--parameter=hold_ms=1").assertExitCode(0);
     sender.multicast(new byte[1]).get();
     run("rollback").assertExitCode(0);
 
@@ -127,32 +127,70 @@ class AdminCommandsTest extends AdminTestBase {
     assertThat(hashes.get(2)).isNotEqualTo(hashes.getFirst());
     assertThat(hashes.getLast()).isEqualTo(hashes.getFirst());
     assertModulesEverywhere(
-        List.of("chain@" + hashes.getFirst().substring(0, 12) + "{chain_length=2}"));
+        List.of("batch-auction@" + hashes.getFirst().substring(0, 12) + "{period_ms=2}"));
+  }
+
+  @Test
+  void composesTheModulesOfTheManualFromSeveralJars() throws Exception {
+    String caller = buildManualJar("RankedOrder");
+    String provider = buildManualJar("SmallestFirst");
+    run("swap", "--jar", caller, "--jar", provider).assertExitCode(0);
+
+    run("swap", "--jar", provider, "--parameter=class_bytes=1024").assertExitCode(0);
+    run("swap", "--jar", buildManualJar("RankingSplitter")).assertExitCode(0);
+    run("swap", "--jar", caller, "--parameter=window=3").assertExitCode(0);
+
+    assertThat(run("sign-jars").assertExitCode(0).output())
+        .containsPattern(
+            "ranked-order@\\w+\\{window=3}\\+smallest-first@\\w+\\{class_bytes=1024}\\+ranking-splitter@");
+    assertThat(startMember("d").multicast(new byte[1]).get())
+        .isInstanceOf(SendResult.Accepted.class);
+    assertThat(run("swap", "--remove=smallest-first").assertExitCode(1).output())
+        .contains("ranked-order requires the service Ranking, which no module provides");
+    assertBadInput("no provider or interceptor named 'typo'", "swap", "--remove=typo");
+    run("swap", "sequencer").assertExitCode(0);
+    assertThat(members.getFirst().getStatus().modules())
+        .allSatisfy(module -> assertThat(module.components()).isEmpty());
+  }
+
+  @Test
+  void namesAMissingIncompatibleOrInvalidService() throws IOException {
+    String caller = buildManualJar("RankedOrder");
+    String rankingFile = "java/org/example/Ranking.java";
+    ExampleJar provider =
+        ExampleJar.copyManual(directory).registerFactories("org.example.SmallestFirst");
+
+    assertAborted("ranked-order requires the service Ranking, which no module provides", caller);
+    provider.replaceText(rankingFile, "RunRange run, int byteCount", "RunRange run, int byteCount, int price");
+    provider.replaceText("java/org/example/RankedOrder.java", "getByteCount(index)", "getByteCount(index), 0");
+    assertAborted("the service Ranking is incompatible", caller, "--jar", provider.build());
+    provider.replaceText(rankingFile, "  void rank(", "  default int count() { return 0; } void rank(");
+    assertAborted("the method count must be void", caller, "--jar", provider.build());
   }
 
   @Test
   void refusesADefectiveJarWithTheCause() throws IOException {
     List<ModuleSpec> initialModules = members.getFirst().getStatus().modules();
-    String provision = "context.provide(TotalOrder.SERVICE, this);";
+    String provision = "context.provide(Agreement.SERVICE, this);";
 
     assertBadInput(
-        "Baton-SPI-Version", "swap", "--jar", buildEditedJar(ExampleJar.MANIFEST_FILE, "1", "3"));
+        "Baton-SPI-Version", "swap", "--jar", buildEditedJar(ExampleJar.MANIFEST_FILE, "2", "3"));
     assertBadInput(
         "org.baton.spi.ModuleFactory",
         "swap",
         "--jar",
         buildEditedJar(ExampleJar.SERVICE_FILE, "org.example", "# org.example"));
-    assertAborted("Agreement", buildEditedJar(ExampleJar.ORDER_FILE, provision, ""));
+    assertAborted("Agreement", buildEditedJar(ExampleJar.AUCTION_FILE, provision, ""));
     assertAborted(
         "Runnable",
         buildEditedJar(
-            ExampleJar.ORDER_FILE,
+            ExampleJar.AUCTION_FILE,
             provision,
             provision
                 + "var none = org.baton.spi.Service.None.class;"
                 + "context.require(org.baton.spi.Service.of(Runnable.class, none, none));"));
     assertAborted(
-        "chain_length=65", new ExampleJar(directory).build(), "--parameter=chain_length=65");
+        "period_ms=65", ExampleJar.copyManual(directory).build(), "--parameter=period_ms=65");
 
     assertThat(members.getFirst().getStatus().modules()).isEqualTo(initialModules);
   }
@@ -231,7 +269,7 @@ class AdminCommandsTest extends AdminTestBase {
   /** Follows the steps in docs/security.md. */
   @Test
   void rotatesTheAuthorityWithoutARestart() throws Exception {
-    String jar = new ExampleJar(directory).build();
+    String jar = ExampleJar.copyManual(directory).build();
     run("swap", "--jar", jar).assertExitCode(0);
     runCredentials("create", directory.toString()).assertExitCode(0);
     byte[] newAuthority = Files.readAllBytes(directory.resolve("ca.pem"));
@@ -250,7 +288,7 @@ class AdminCommandsTest extends AdminTestBase {
 
     Member joiner = startMember("d");
     assertThat(joiner.multicast(new byte[1]).get()).isInstanceOf(SendResult.Accepted.class);
-    assertThat(joiner.getStatus().modules()).extracting(ModuleSpec::name).contains("chain");
+    assertThat(joiner.getStatus().modules()).extracting(ModuleSpec::name).contains("batch-auction");
     assertThat(joiner.getStatus().departures()).isEmpty();
   }
 
@@ -274,9 +312,13 @@ class AdminCommandsTest extends AdminTestBase {
     return run("status", "--json").parseJson().at("/status/counters/handshakes_refused").asLong();
   }
 
+  private String buildManualJar(String factoryName) throws IOException {
+    return ExampleJar.copyManual(directory).registerFactories("org.example." + factoryName).build();
+  }
+
   private String buildEditedJar(String fileName, String target, String replacement)
       throws IOException {
-    return new ExampleJar(directory).replaceText(fileName, target, replacement).build();
+    return ExampleJar.copyManual(directory).replaceText(fileName, target, replacement).build();
   }
 
   private void assertAborted(String expectedCause, String jar, String... options) {

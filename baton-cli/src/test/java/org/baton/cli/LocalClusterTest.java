@@ -70,16 +70,48 @@ class LocalClusterTest {
     assertThat(readStatus().get("departures")).isEmpty();
   }
 
+  /** Each provider comes in a jar of its own, so it shares no class with its caller. */
+  @Test
+  void consensusProvidersReplaceEachOtherUnderLoadAndACrash() throws Exception {
+    String example = ExampleJar.copyAtomicBroadcast(directory).build();
+    String paxos =
+        ExampleJar.copyAtomicBroadcast(directory)
+            .registerFactories("org.baton.consensus.PaxosConsensus$Factory")
+            .build();
+    JsonNode members =
+        run("cluster", "up", "--rate=1000", "--json").assertExitCode(0).parseJson().get("members");
+    run("swap", "--jar", example, "--module=atomic-broadcast", "--module=raft-consensus")
+        .assertExitCode(0);
+    run("swap", "--jar", paxos).assertExitCode(0);
+    run("swap", "--jar", example, "--module=proposal-batcher").assertExitCode(0);
+    assertThat(run("stack").output())
+        .containsPattern("atomic-broadcast +active +Agreement +\\S+ +Consensus")
+        .containsPattern("paxos-consensus +active +Consensus .*FailureDetector")
+        .containsPattern("proposal-batcher +active +\\S+ +Consensus");
+
+    sendSignal("KILL", members.get(1));
+    run("swap", "--jar", example, "--module=raft-consensus", "--remove=proposal-batcher")
+        .assertExitCode(0);
+    long swapIndex = readStatus().get("ordered_index").asLong();
+    awaitStatus(status -> status.get("ordered_index").asLong() > swapIndex + 1000);
+
+    assertThat(run("history", "--json").parseJson().findValuesAsString("state"))
+        .containsExactly("COMPLETED", "COMPLETED", "COMPLETED", "COMPLETED");
+    assertThat(readStatus().at("/modules/2/components").findValuesAsString("name"))
+        .containsExactly("raft-consensus");
+    assertThat(readStatus().at("/counters/module_faults").asLong()).isZero();
+  }
+
   /** The handler ignores interrupts and calls no service, so nothing can end its thread. */
   @Test
   void rollsBackAHandlerThatNeverReturnsOnAllMembers() throws Exception {
     Path triggerFile = directory.resolve("trigger");
-    String signature = "public void onDecided(long slotIndex) {";
+    String signature = "public void offerBlock(BlockHeader block) {";
     String loop =
         "if (new java.io.File(\"%s\").exists()) { while (true) {} }".formatted(triggerFile);
     String jar =
-        new ExampleJar(directory)
-            .replaceText(ExampleJar.ORDER_FILE, signature, signature + loop)
+        ExampleJar.copyManual(directory)
+            .replaceText(ExampleJar.AUCTION_FILE, signature, signature + loop)
             .build();
     run("cluster", "up", "--rate=300").assertExitCode(0);
     JsonNode initialStatus = readStatus();
@@ -88,7 +120,7 @@ class LocalClusterTest {
     Files.createFile(triggerFile);
     awaitStatus(status -> status.path("modules").equals(initialStatus.get("modules")));
 
-    assertThat(run("history").output()).containsPattern("rolled back .*chain@.* on m\\d#.*return");
+    assertThat(run("history").output()).containsPattern("rolled back .*batch-auction@.* on m\\d#.*return");
     long rollbackIndex = readStatus().get("ordered_index").asLong();
     for (JsonNode member : initialStatus.at("/view/members")) {
       String[] options = {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.baton.cli.ReleaseFixtures.copyFixture;
 
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -123,21 +125,15 @@ class ReleaseDataDirectoryTest {
   @ParameterizedTest
   @CsvSource({
     "0.1.0/killed, a b c, COMPLETED, sequencer{}",
-    "0.1.0/active-jar, a b c, COMPLETED, chain{chain_length=2}",
     "0.1.0/shut-down, a b c, COMPLETED, sequencer{}",
     "0.1.0/pending-swap, a b c d e, ABORTED, sequencer{}",
     "0.2.0/killed, a b c, COMPLETED, sequencer{}",
-    "0.2.0/active-jar, a b c, COMPLETED, chain{chain_length=2}",
     "0.2.0/shut-down, a b c, COMPLETED, sequencer{}",
     "0.2.0/pending-swap, a b c d e, ABORTED, sequencer{}",
-    "0.3.0-dev1/active-jar, a b c, COMPLETED, chain{chain_length=2}",
     "0.3.0-dev1/shut-down, a b c, COMPLETED, sequencer{}",
-    "0.3.0-dev2/active-jar, a b c, COMPLETED, chain{chain_length=2}",
     "0.3.0-dev2/shut-down, a b c, COMPLETED, sequencer{}",
-    "0.3.0-dev3/active-jar, a b c, COMPLETED, chain{chain_length=2}",
     "0.3.0-dev3/shut-down, a b c, COMPLETED, sequencer{}",
     "0.3.0/killed, a b c, COMPLETED, sequencer{}",
-    "0.3.0/active-jar, a b c, COMPLETED, chain{chain_length=2}",
     "0.3.0/shut-down, a b c, COMPLETED, sequencer{}",
     "0.3.0/pending-swap, a b c d e, ABORTED, sequencer{}",
     "0.3.0/forced, b d e, COMPLETED, sequencer{}"
@@ -182,6 +178,51 @@ class ReleaseDataDirectoryTest {
           assertThat(archived).endsWith(messages.getLast());
           assertThat(messages).containsSequence(archived);
         });
+  }
+
+  /** The active jar and its fallback both need SPI 1. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0-dev1", "0.3.0-dev2", "0.3.0-dev3", "0.3.0"})
+  void groupWithAJarOfSpi1ContinuesOnTheDefaultModuleAndKeepsTheFiles(String release)
+      throws IOException {
+    copyGroup(release + "/active-jar");
+    List<String> transcript = readExpected("transcript.txt");
+    List<Path> jarFiles = listJarFiles();
+    assertThat(jarFiles).hasSize(6);
+
+    startMembers("a b c");
+    assertRestoredOnDefaultModule(transcript);
+    assertThat(getStatus().swaps())
+        .map(TranscriptApplication::describeSwap)
+        .containsSequence(readExpected("history.txt"));
+    assertLastMessageResolves(transcript);
+    sendMessage();
+    startMembers("joiner");
+    sendMessage();
+
+    List<String> continued = replicas.getLast().application().getLines();
+    closeMembers();
+    startMembers("a b c joiner");
+    assertRestoredOnDefaultModule(continued);
+    sendMessage();
+    closeMembers();
+    assertThat(listJarFiles()).containsAll(jarFiles);
+  }
+
+  private void assertRestoredOnDefaultModule(List<String> transcript) throws IOException {
+    List<String> modules = new ArrayList<>(readExpected("modules.txt"));
+    modules.set(2, "TOTAL_ORDER sequencer@{}");
+    waitUntilAsserted(() -> assertRestored(transcript, modules));
+    assertThat(getStatus().swaps())
+        .filteredOn(swap -> swap.state() == SwapRecord.State.ROLLED_BACK)
+        .hasSize(2)
+        .allSatisfy(swap -> assertThat(swap.reason()).contains("chain@", "of SPI 1"));
+  }
+
+  private List<Path> listJarFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(fixture)) {
+      return files.filter(file -> file.getFileName().toString().startsWith("jar_")).toList();
+    }
   }
 
   /** These releases wrote no seal. Member {@code a} left last, after {@code b}. */
@@ -232,7 +273,7 @@ class ReleaseDataDirectoryTest {
     deleteFiles("a", "{*.snapshot,jar_*}");
 
     startMembers("a b c");
-    assertRestored(readExpected("transcript.txt"), readExpected("modules.txt"));
+    assertRestoredOnDefaultModule(readExpected("transcript.txt"));
   }
 
   private void deleteFiles(String member, String glob) throws IOException {

@@ -42,12 +42,21 @@ class ReleaseFilesTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"0.1.0/chain-order.jar", "0.2.0/arrival-order.jar"})
-  void moduleVerifyPassesTheJarOfEachSpi(String name) throws IOException {
-    String jar = copyFixture(name, directory).toString();
+  /** Each coordinator of that module outputs its own order of arrival. */
+  @Test
+  void moduleVerifyPassesAJarOfSpi2() throws IOException {
+    String jar = copyFixture("0.2.0/arrival-order.jar", directory).toString();
 
-    CommandResult.execute(List.of("module", "verify", jar, "--seeds=2")).assertExitCode(0);
+    CommandResult.execute(List.of("module", "verify", jar, "--seeds=2", "--allow-disagreement"))
+        .assertExitCode(0);
+  }
+
+  @Test
+  void moduleVerifyNamesTheRemovedTypesOfSpi1() throws IOException {
+    String jar = copyFixture("0.1.0/chain-order.jar", directory).toString();
+
+    assertThat(CommandResult.execute(List.of("module", "verify", jar)).assertExitCode(2).errors())
+        .contains("uses TotalOrder or VoteLog of SPI 1", "port the module to Agreement");
   }
 
   @Test

@@ -30,13 +30,44 @@ final class SimulatorCommandsTest {
 
   @Test
   void verifyPassesTheExampleJarAndFailsABrokenCopy(@TempDir Path directory) throws IOException {
-    ExampleJar example = new ExampleJar(directory);
+    ExampleJar example = ExampleJar.copyManual(directory);
     assertThat(executeArguments("module", "verify", example.build(), "--seeds=4")).isZero();
-    assertThat(output.toString()).contains("chain PASSED");
+    assertThat(output.toString()).contains("batch-auction PASSED");
 
-    example.replaceText(ExampleJar.ORDER_FILE, "log.propose(", "List.of(");
+    example.replaceText(ExampleJar.AUCTION_FILE, "output.onAgreed(", "List.of(");
     assertThat(executeArguments("module", "verify", example.build(), "--seeds=4")).isOne();
     assertThat(output.toString()).contains("seed 4 FAILED swap_completes");
+  }
+
+  @Test
+  void verifyCompletesAComponentWithTheModulesOfAnotherJar(@TempDir Path directory)
+      throws IOException {
+    ExampleJar example = ExampleJar.copyManual(directory);
+    String provider = example.registerFactories("org.example.SmallestFirst").build();
+    String others =
+        ExampleJar.copyManual(directory)
+            .registerFactories("org.example.RankedOrder", "org.example.RankingSplitter")
+            .build();
+
+    assertThat(executeArguments("module", "verify", others, "--with", provider, "--seeds=4"))
+        .isZero();
+    assertThat(output.toString()).contains("ranked-order PASSED", "ranking-splitter PASSED");
+  }
+
+  @Test
+  void verifyFailsARaftThatSkipsConsensus(@TempDir Path directory) throws IOException {
+    ExampleJar example = ExampleJar.copyAtomicBroadcast(directory);
+    String[] command = {"module", "verify", example.build(), "--module=raft-consensus", "--seeds=4"};
+    assertThat(executeArguments(command)).isZero();
+
+    example
+        .replaceText(
+            "java/org/baton/consensus/CommitteeConsensus.java",
+            "public final void propose(List<BlockId> blocks) {",
+            "public final void propose(List<BlockId> blocks) { events.onDecided(blocks); blocks = List.of();")
+        .build();
+    assertThat(executeArguments(command)).isOne();
+    assertThat(output.toString()).contains("seed 4 FAILED agreement", "in the opposite order");
   }
 
   @Test

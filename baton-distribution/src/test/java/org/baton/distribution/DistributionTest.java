@@ -17,9 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 class DistributionTest {
   private static final String MODULE_BUILD_SCRIPT =
       """
-      "$JAVA_HOME/bin/javac" -cp "$BATON/lib/*" -d classes src/main/java/org/example/chain/*.java
-      echo 'Baton-SPI-Version: 1' > manifest.txt
-      "$JAVA_HOME/bin/jar" -cfm chain-order.jar manifest.txt -C classes . -C src/main/resources .
+      "$JAVA_HOME/bin/javac" -cp "$BATON/lib/*" -d classes src/main/java/org/baton/consensus/*.java
+      echo 'Baton-SPI-Version: 2' > manifest.txt
+      "$JAVA_HOME/bin/jar" -cfm atomic-broadcast.jar manifest.txt -C classes . -C src/main/resources .
       """;
 
   private Installation installation;
@@ -31,7 +31,7 @@ class DistributionTest {
 
   @Test
   void swapsInTheExampleModuleAndTrainsTheCache() throws Exception {
-    Path example = installation.resolve("examples/chain-order");
+    Path example = installation.resolve("examples/atomic-broadcast");
     assertThat(installation.resolve("docs/writing-a-module.md"))
         .content()
         .contains(MODULE_BUILD_SCRIPT);
@@ -46,8 +46,8 @@ class DistributionTest {
           .filteredOn(it -> it.contains("baton.process.token") && it.contains(memberJar))
           .singleElement(STRING)
           .doesNotContain("baton-simulator", "baton-scenario", "baton-checker", "bcprov");
-      assertThat(installation.runCommand("swap", "--jar=" + example.resolve("chain-order.jar")))
-          .contains("completed", "chain@");
+      assertThat(installation.runCommand("swap", "--jar=" + example.resolve("atomic-broadcast.jar"), "--module=atomic-broadcast", "--module=raft-consensus"))
+          .contains("completed", "atomic-broadcast@", "+raft-consensus@");
 
       await()
           .atMost(Duration.ofMinutes(3))
@@ -59,7 +59,7 @@ class DistributionTest {
       ProcessBuilder status = installation.createCommand("status");
       // In this mode the JVM exits if it cannot use the cache.
       status.environment().put("BATON_JAVA_OPTIONS", "-XX:AOTMode=on -XX:+PrintCommandLineFlags");
-      assertThat(runProcess(0, status)).contains("baton.aot", "chain@");
+      assertThat(runProcess(0, status)).contains("baton.aot", "atomic-broadcast@", "+raft-consensus@");
     } finally {
       installation.runCommand("cluster", "down");
     }

@@ -62,39 +62,6 @@ final class GuideSamplesTest {
     }
   }
 
-  static final class BatchAuction implements ProtocolModule, Agreement {
-    private final List<RunRange> batch = new ArrayList<>();
-    private final Agreement.Events output;
-    private final Randomness randomness;
-    private final Timer timer;
-
-    BatchAuction(ModuleContext context) {
-      this.output = context.getNotifier(Agreement.SERVICE);
-      this.randomness = context.require(Randomness.SERVICE);
-      this.timer = new Timer(context, this::closeBatch);
-      context.provide(Agreement.SERVICE, this);
-    }
-
-    @Override
-    public void offerBlock(BlockHeader block) {
-      for (int runIndex = 0; runIndex < block.getRunCount(); runIndex++) {
-        batch.add(RunRange.ofRun(block.getId(), runIndex));
-      }
-      timer.scheduleIfIdle(MILLISECONDS.toNanos(2));
-    }
-
-    private void closeBatch() {
-      Collections.shuffle(batch, new Random(randomness.nextLong(Long.MAX_VALUE)));
-      output.onAgreed(batch);
-      batch.clear();
-    }
-  }
-
-  @Test
-  void batchAuctionPassesVerification() {
-    assertPassesVerification(ModuleKind.TOTAL_ORDER, (context, _) -> new BatchAuction(context));
-  }
-
   @Test
   void scriptedCrashBreaksNoInvariant() {
     long seed = 1;

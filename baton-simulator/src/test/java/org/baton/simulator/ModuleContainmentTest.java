@@ -2,6 +2,8 @@ package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.baton.spi.service.Agreement;
+import org.baton.spi.service.RunRange;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -41,10 +43,7 @@ import org.baton.spi.service.Cut;
 import org.baton.spi.service.FailureDetector;
 import org.baton.spi.service.ReliableMulticast;
 import org.baton.spi.service.Run;
-import org.baton.spi.service.TotalOrder;
 import org.baton.spi.service.Transport;
-import org.baton.spi.service.Turn;
-import org.baton.spi.service.VoteLog;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,17 +128,14 @@ class ModuleContainmentTest {
         });
   }
 
-  private static ProtocolModule proposeWithoutRound(ModuleContext context, Roster roster) {
-    VoteLog log = context.require(VoteLog.SERVICE);
-    Listener<VoteLog.Relay> relay = context.listen(VoteLog.SERVICE, (_, _, _) -> {});
-    context.provide(
-        TotalOrder.SERVICE,
-        turn -> log.propose(new Turn(null, turn.slotIndex()), Cut.EMPTY, roster.getSelf(), relay));
+  private static ProtocolModule outputRangeWithoutBlock(ModuleContext context, Roster roster) {
+    Agreement.Events output = context.getNotifier(Agreement.SERVICE);
+    context.provide(Agreement.SERVICE, _ -> output.onAgreed(List.of(new RunRange(null, 0, 1))));
     return new ProtocolModule() {};
   }
 
   private static ProtocolModule provideNull(ModuleContext context, Roster roster) {
-    context.provide(TotalOrder.SERVICE, null);
+    context.provide(Agreement.SERVICE, null);
     return new ProtocolModule() {};
   }
 
@@ -154,8 +150,9 @@ class ModuleContainmentTest {
     return () -> transport.send(roster.getMembers(), new Listener<>(4, 0), new byte[1]);
   }
 
-  private static Runnable openLiveRound(ModuleContext context, Roster roster) {
-    return context.require(VoteLog.SERVICE)::openRound;
+  private static Runnable callLiveOrderModule(ModuleContext context, Roster roster) {
+    Agreement order = context.require(Agreement.SERVICE);
+    return () -> order.releaseBlocks(Cut.EMPTY);
   }
 
   private static Runnable floodWithBytes(ModuleContext context, Roster roster) {
@@ -176,10 +173,10 @@ class ModuleContainmentTest {
             new Factory(ModuleKind.TOTAL_ORDER, ModuleContainmentTest::provideNull)),
         Named.of("null listener", createDetector(ModuleContainmentTest::listenWithNull)),
         Named.of(
-            "turn without a round",
-            new Factory(ModuleKind.TOTAL_ORDER, ModuleContainmentTest::proposeWithoutRound)),
+            "range without a block",
+            new Factory(ModuleKind.TOTAL_ORDER, ModuleContainmentTest::outputRangeWithoutBlock)),
         Named.of("foreign listener", createDetector(ModuleContainmentTest::sendToFixedModule)),
-        Named.of("foreign service", createDetector(ModuleContainmentTest::openLiveRound)),
+        Named.of("foreign service", createDetector(ModuleContainmentTest::callLiveOrderModule)),
         Named.of("flood of bytes", createDetector(ModuleContainmentTest::floodWithBytes)));
   }
 

@@ -47,7 +47,7 @@ class OrderModulesTest {
 
   /** The window of 80 ms ends before any detector can have a relay demoted. */
   @ParameterizedTest
-  @ValueSource(strings = {"sequencer", "rotating-sequencer", "multi-paxos", "timestamp-merge"})
+  @ValueSource(strings = {"sequencer", "rotating-sequencer", "multi-paxos", "raft", "timestamp-merge"})
   void pausedRelaysDoNotStallTheirGroups(String orderName) {
     runGroup(
         orderName,
@@ -73,7 +73,7 @@ class OrderModulesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sequencer", "rotating-sequencer", "multi-paxos", "timestamp-merge"})
+  @ValueSource(strings = {"sequencer", "rotating-sequencer", "multi-paxos", "raft", "timestamp-merge"})
   void pausedLeaderCostsOneRecoveryAndNoDeadline(String orderName) {
     runGroup(
         orderName,

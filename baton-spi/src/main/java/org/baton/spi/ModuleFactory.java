@@ -18,6 +18,14 @@ public interface ModuleFactory {
   }
 
   /**
+   * Tells whether the participants of an order module output one order, which {@code module verify}
+   * then checks. Return false if the leader's output is meant to prevail, as in a sequencer.
+   */
+  default boolean promisesAgreement() {
+    return true;
+  }
+
+  /**
    * Creates an instance with the role that {@link #describeServices} declares. The stack replaces the instance
    * whenever the members change, so an algorithm never handles a membership change. A member also
    * creates one instance on another thread when it loads the module, and never starts it.

@@ -1,8 +1,9 @@
 package org.baton.cli.operator;
 
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 import org.baton.runtime.admin.AdminClient;
@@ -16,11 +17,14 @@ import picocli.CommandLine.Command;
 public final class SignJarsCommand extends ReplacementCommand {
   @Override
   List<SwapRequest> createRequests(AdminClient client) throws UnavailableException {
-    Map<String, SwapRequest> requestsByHash = new LinkedHashMap<>();
+    Set<String> hashes = new HashSet<>();
+    List<SwapRequest> requests = new ArrayList<>();
     for (ModuleSpec module : client.getStatus().diagnostics().jarModules()) {
-      requestsByHash.putIfAbsent(module.artifactHash(), SwapRequest.of(module).asDryRun());
+      if (hashes.addAll(module.listArtifactHashes())) {
+        requests.add(SwapRequest.of(module).asDryRun());
+      }
     }
-    console.printProgress("jars to sign: " + requestsByHash.size());
-    return List.copyOf(requestsByHash.values());
+    console.printProgress("jars to sign: " + hashes.size());
+    return requests;
   }
 }

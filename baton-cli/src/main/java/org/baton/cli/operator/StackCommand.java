@@ -12,7 +12,7 @@ import picocli.CommandLine.ExitCode;
 /** {@code baton stack}. */
 @Command(
     name = "stack",
-    description = "Show one member's modules, and the services that each provides and requires.",
+    description = "Show one member's modules, and the services that each provides, intercepts and requires.",
     exitCodeList = {
       "0:Success.",
       "1:The member has no majority, so its modules may be out of date.",
@@ -24,7 +24,7 @@ public final class StackCommand extends AdminCommand {
   int run(AdminClient client, MemberReport report) throws IOException {
     List<ModuleBindings> modules = report.diagnostics().modules();
     List<List<?>> rows = new ArrayList<>();
-    rows.add(List.of("ID", "MODULE", "STATE", "PROVIDES", "REQUIRES"));
+    rows.add(List.of("ID", "MODULE", "STATE", "PROVIDES", "INTERCEPTS", "REQUIRES"));
     for (ModuleBindings module : modules) {
       rows.add(
           List.of(
@@ -32,6 +32,7 @@ public final class StackCommand extends AdminCommand {
               module.name(),
               Console.formatEnum(module.state()),
               Console.formatList(module.providedServices()),
+              Console.formatList(module.interceptedServices()),
               Console.formatList(module.requiredServices())));
     }
     console.printReport(modules, Console.formatTable(rows));

@@ -1,5 +1,6 @@
 package org.baton.cli.operator;
 
+import org.baton.cli.operator.ModuleNames.Candidate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,15 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.baton.api.Artifact;
-import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.AdminClient.UnavailableException;
 import org.baton.runtime.loader.JarModuleLoader;
-import org.baton.spi.ModuleFactory;
-import org.jspecify.annotations.Nullable;
+import org.baton.spi.ModuleServices;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -27,7 +26,8 @@ import picocli.CommandLine.Parameters;
     description = "Replace modules on every member of a running group, in one atomic step.",
     customSynopsis = {
       "baton swap [OPTIONS] NAME...",
-      "   or: baton swap [OPTIONS] --jar FILE [--module NAME]..."
+      "   or: baton swap [OPTIONS] --jar FILE... [--module NAME]...",
+      "   or: baton swap [OPTIONS] --remove NAME..."
     })
 public final class SwapCommand extends ReplacementCommand {
   @Parameters(
@@ -35,14 +35,21 @@ public final class SwapCommand extends ReplacementCommand {
       description = "Modules on the members' class path, at most one of each kind.")
   private List<String> builtInNames = new ArrayList<>();
 
-  @Option(names = "--jar", paramLabel = "FILE", description = "A module jar to distribute.")
-  private @Nullable Path jarFile;
+  @Option(names = "--jar", paramLabel = "FILE", description = "A module jar to distribute. May be repeated.")
+  private List<Path> jarFiles = new ArrayList<>();
 
   @Option(
       names = "--module",
       paramLabel = "NAME",
-      description = "A module of the jar. Required if the jar has several.")
+      description = "A module of the jars. Required if a jar has several. A provider or an interceptor alone"
+ + " changes only that part of the active modules.")
   private List<String> jarModuleNames = new ArrayList<>();
+
+  @Option(
+      names = "--remove",
+      paramLabel = "NAME",
+      description = "An active interceptor or provider to remove. May be repeated.")
+  private List<String> removedNames = new ArrayList<>();
 
   @Option(
       names = "--parameter",
@@ -57,46 +64,61 @@ public final class SwapCommand extends ReplacementCommand {
 
   @Override
   List<SwapRequest> createRequests(AdminClient client) throws IOException, UnavailableException {
-    if (jarFile != null && builtInNames.isEmpty()) {
-      Artifact jar = readJar(jarFile);
-      return List.of(
-          assembleRequest(selectJarModules(jar, jarFile), jar.getHash()).withArtifacts(jar));
-    }
-    if (jarFile != null || !jarModuleNames.isEmpty()) {
+    if (jarFiles.isEmpty() ? !jarModuleNames.isEmpty() : !builtInNames.isEmpty()) {
       throw new IllegalArgumentException(
           "expected either NAME... for built-in modules, or --jar FILE [--module NAME]");
     }
-    List<ModuleDescription> builtIns = client.listModules();
-    if (builtInNames.isEmpty()) {
+    Map<Path, Artifact> jars = new LinkedHashMap<>();
+    for (Path file : jarFiles) {
+      jars.put(file, readJar(file));
+    }
+    List<Candidate> modules = jars.isEmpty() ? selectBuiltIns(client) : selectJarModules(jars);
+    List<ModuleSpec> specs =
+        ModuleNames.createSpecs(
+            modules, parameters, removedNames, client.getStatus().status().modules());
+    SwapRequest request =
+        SwapRequest.of(specs.toArray(ModuleSpec[]::new))
+            .withArtifacts(jars.values().toArray(Artifact[]::new));
+    return List.of(dryRun ? request.asDryRun() : request);
+  }
+
+  private List<Candidate> selectBuiltIns(AdminClient client) throws UnavailableException {
+    List<Candidate> builtIns =
+        client.listModules().stream()
+            .map(module -> new Candidate(module, ModuleServices.ofMainModule(), ""))
+            .toList();
+    if (builtInNames.isEmpty() && removedNames.isEmpty()) {
       throw new IllegalArgumentException(
           "expected --jar FILE or a built-in module: " + ModuleNames.describe(builtIns));
     }
-    return List.of(
-        assembleRequest(ModuleNames.select(builtInNames, builtIns, "the class path"), ""));
+    return ModuleNames.select(builtInNames, builtIns, "the class path");
   }
 
-  private SwapRequest assembleRequest(List<ModuleDescription> modules, String artifactHash) {
-    List<ModuleSpec> specs = ModuleNames.createSpecs(modules, parameters, artifactHash);
-    SwapRequest request = SwapRequest.of(specs.toArray(ModuleSpec[]::new));
-    return dryRun ? request.asDryRun() : request;
+  private List<Candidate> selectJarModules(Map<Path, Artifact> jars) {
+    List<Candidate> available = new ArrayList<>();
+    jars.forEach(
+        (file, jar) -> {
+          List<Candidate> modules = listJarModules(file, jar);
+          if (jarModuleNames.isEmpty() && modules.size() > 1) {
+            throw new IllegalArgumentException(
+                file + " has several modules; select with --module: " + ModuleNames.describe(modules));
+          }
+          available.addAll(modules);
+        });
+    return jarModuleNames.isEmpty()
+        ? available
+        : ModuleNames.select(jarModuleNames, available, Console.formatList(jarFiles));
   }
 
   /** Loads the jar here first, so that most mistakes are reported before any member sees it. */
-  private List<ModuleDescription> selectJarModules(Artifact jar, Path file) {
-    List<ModuleDescription> modules;
+  private static List<Candidate> listJarModules(Path file, Artifact jar) {
     try {
-      modules = JarModuleLoader.loadFactories(jar).stream().map(ModuleFactory::describe).toList();
+      return JarModuleLoader.loadFactories(jar).stream()
+          .map(it -> new Candidate(it.describe(), it.describeServices(), jar.getHash()))
+          .toList();
     } catch (ModuleLoader.Refused e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
-    if (!jarModuleNames.isEmpty()) {
-      return ModuleNames.select(jarModuleNames, modules, file.toString());
-    }
-    if (modules.size() > 1) {
-      throw new IllegalArgumentException(
-          file + " has several modules; select with --module: " + ModuleNames.describe(modules));
-    }
-    return modules;
   }
 
   private static Artifact readJar(Path file) throws IOException {

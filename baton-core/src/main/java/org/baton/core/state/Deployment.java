@@ -25,6 +25,8 @@ import org.baton.core.system.FixedModule;
  *     first. Its authorization is the operator's signature on the jar, which each member verifies
  * @param missCount the ordering deadlines that the order module has recently missed
  * @param missExpiry the checkpoints left until {@code missCount} returns to 0
+ * @param keptJarHashes the latest jars of modules that no node could run after a restart, as after
+ *     an upgrade. Nobody loads them, but their files stay in the data directories
  */
 public record Deployment(
     long lastModuleId,
@@ -35,7 +37,8 @@ public record Deployment(
     Optional<PendingSwap> pendingSwap,
     SwapHistory history,
     int missCount,
-    int missExpiry) {
+    int missExpiry,
+ List<String> keptJarHashes) {
   static Deployment found(List<ModuleSpec> modules) {
     List<ModuleSpec> sorted =
         modules.stream().sorted(Comparator.comparing(ModuleSpec::kind)).toList();
@@ -57,7 +60,7 @@ public record Deployment(
         Optional.empty(),
         SwapHistory.EMPTY,
         0,
-        0);
+        0, List.of());
   }
 
   public Installation getInstallation(ModuleKind kind) {

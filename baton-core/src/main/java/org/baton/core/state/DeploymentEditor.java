@@ -2,6 +2,7 @@ package org.baton.core.state;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Stream;
 import java.util.stream.LongStream;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -28,6 +29,8 @@ final class DeploymentEditor {
 
   private static final int MISS_EXPIRY_CHECKPOINTS = 100;
 
+  private static final int MAX_KEPT_JARS = 8;
+
   private final long orderedIndex;
   private final Consumer<SwapRecord> events;
   private final List<ModuleSpec> foundingModules;
@@ -39,6 +42,7 @@ final class DeploymentEditor {
   private long lastModuleId;
   private int missCount;
   private int missExpiry;
+  private List<String> keptJarHashes;
 
   DeploymentEditor(Deployment current, long orderedIndex, Consumer<SwapRecord> events) {
     this.orderedIndex = orderedIndex;
@@ -52,6 +56,7 @@ final class DeploymentEditor {
     lastModuleId = current.lastModuleId();
     missCount = current.missCount();
     missExpiry = current.missExpiry();
+    keptJarHashes = current.keptJarHashes();
   }
 
   Deployment build() {
@@ -64,7 +69,7 @@ final class DeploymentEditor {
         Optional.ofNullable(swap),
         history,
         missCount,
-        missExpiry);
+        missExpiry, keptJarHashes);
   }
 
   /** Gives the modules of a kind new instances. */
@@ -268,6 +273,11 @@ final class DeploymentEditor {
     reinstall(failed.fallback());
     if (failed.awaitsStart()) {
       installations.put(fault.kind(), getInstallation(fault.kind()).withPendingStart());
+      keptJarHashes =
+          Stream.concat(failed.spec().listArtifactHashes().stream(), keptJarHashes.stream())
+              .distinct()
+              .limit(MAX_KEPT_JARS)
+              .toList();
     }
     record(
         new SwapRecord(

@@ -31,8 +31,5 @@ public final class ChannelIds {
   public static final int FLOW_GRANTS = 41;
   public static final int RESPONSE_PROBES = 45;
 
-  /** Shares its module with an order algorithm, whose own ids start at 1. */
-  public static final int VOTE_LOG_ADAPTER = Short.MAX_VALUE;
-
   private ChannelIds() {}
 }

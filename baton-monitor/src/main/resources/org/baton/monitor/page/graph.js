@@ -31,10 +31,10 @@ export function renderGraph(state) {
   const providers = fixed.filter((module) => module.provided_services.length > 0);
   const consumers = fixed.filter((module) => module.provided_services.length === 0);
   // A trial's private copies of services and of fixed modules are merged with their originals.
+  const isInSwap = (/** @type {string} */ name) =>
+    swap?.modules.some((spec) => [spec, ...spec.components].some((part) => part.name === name));
   const swappable = modules
-    .filter(({ state, name }) =>
-      state === "TRIAL" ? swap?.modules.some((spec) => spec.name === name) : state !== "FIXED",
-    )
+    .filter(({ state, name }) => (state === "TRIAL" ? isInSwap(name) : state !== "FIXED"))
     .sort((a, b) =>
       listProvided([a])
         .join()
@@ -59,12 +59,13 @@ export function renderGraph(state) {
   ];
   const width = Math.max(...rows.map(measureRow));
   rows.forEach((row, index) => positionRow(row, index, index === 0 ? measureRow(row) : width));
-  const edges = moduleNodes.flatMap((node) =>
-    [...node.module.required_services, ...node.module.provided_services].flatMap((name) => {
+  const edges = moduleNodes.flatMap((node) => {
+    const boundNames = [...node.module.provided_services, ...node.module.intercepted_services];
+    return [...node.module.required_services, ...boundNames].flatMap((name) => {
       const service = serviceNodes.get(removeScope(name));
-      return service ? [drawEdge(node, service, node.module.provided_services.includes(name))] : [];
-    }),
-  );
+      return service ? [drawEdge(node, service, boundNames.includes(name))] : [];
+    });
+  });
   const viewBox = `${-width / 2} ${-NODE_HEIGHT} ${width} ${2 * (ROW_DISTANCE + NODE_HEIGHT)}`;
   fillElement(getElement("graph"), { viewBox }, [...edges, ...rows.flat().map(drawNode)]);
 }
@@ -80,7 +81,8 @@ function listProvided(modules) {
 }
 
 /** @param {ModuleBindings} module */
-function createModuleNode({ name, state }) {
+function createModuleNode({ name: moduleName, state, intercepted_services }) {
+  const name = intercepted_services.length > 0 ? `${moduleName} (interceptor)` : moduleName;
   const isTransient = state === "TRIAL" || state === "RETIRING";
   return createNode(isTransient ? `${name} (${formatEnum(state)})` : name, MODULE_CLASSES[state]);
 }

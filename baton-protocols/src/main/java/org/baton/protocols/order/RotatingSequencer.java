@@ -113,6 +113,11 @@ public final class RotatingSequencer implements ProtocolModule, Agreement {
     }
 
     @Override
+    public boolean promisesAgreement() {
+      return false;
+    }
+
+    @Override
     public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
       return new RotatingSequencer(context, roster);
     }

@@ -35,6 +35,11 @@ public final class Sequencer implements ProtocolModule, Agreement {
     }
 
     @Override
+    public boolean promisesAgreement() {
+      return false;
+    }
+
+    @Override
     public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
       return new Sequencer(context);
     }

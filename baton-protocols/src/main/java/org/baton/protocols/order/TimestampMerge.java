@@ -98,6 +98,11 @@ public final class TimestampMerge implements ProtocolModule, Agreement {
     }
 
     @Override
+    public boolean promisesAgreement() {
+      return false;
+    }
+
+    @Override
     public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
       return new TimestampMerge(context, parameters);
     }

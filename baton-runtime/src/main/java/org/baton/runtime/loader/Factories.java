@@ -87,6 +87,7 @@ final class Factories {
     Factories loaded;
     try {
       var loader = new ModuleClassLoader(name, jar);
+      loader.requireNoRemovedTypes();
       Thread.currentThread().setContextClassLoader(loader);
       for (String className : loader.listClassNames()) {
         step.set("initializing class " + className);
@@ -94,6 +95,8 @@ final class Factories {
       }
       step.set("creating the jar's factories");
       loaded = new Factories("the jar", loader);
+    } catch (Refused e) {
+      throw e;
     } catch (Throwable e) {
       throw new Refused(step.get() + " failed: " + ThrowableCopy.describeChain(e));
     }

@@ -1,7 +1,10 @@
 package org.baton.runtime.loader;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.regex.Pattern;
+import org.baton.core.platform.ModuleLoader.Refused;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.MalformedURLException;
@@ -27,6 +30,8 @@ final class ModuleClassLoader extends ClassLoader {
   private static final List<String> SHARED_PACKAGES =
       List.of("org.baton.api.", "org.baton.spi.", "org.jspecify.");
   private static final String CLASS_SUFFIX = ".class";
+
+  private static final Pattern REMOVED_TYPE = Pattern.compile("org/baton/spi/service/(?:TotalOrder|VoteLog)");
 
   private final JarContents jar;
   private final Set<String> factoryPackages;
@@ -57,6 +62,19 @@ final class ModuleClassLoader extends ClassLoader {
         .map(path -> path.substring(0, path.length() - CLASS_SUFFIX.length()).replace('/', '.'))
         .filter(name -> !name.endsWith("module-info") && !isShared(name))
         .toList();
+  }
+
+  /** Such a jar would otherwise fail only in its constructor, with a missing class. */
+  void requireNoRemovedTypes() throws IOException, Refused {
+    for (String className : listClassNames()) {
+      byte[] classFile = jar.readFile(className.replace('.', '/') + CLASS_SUFFIX);
+      if (REMOVED_TYPE.matcher(new String(classFile, ISO_8859_1)).find()) {
+        throw new Refused(
+            className
+                + " uses TotalOrder or VoteLog of SPI 1, which Baton no longer has;"
+                + " port the module to Agreement, and swap it in again");
+      }
+    }
   }
 
   @Override

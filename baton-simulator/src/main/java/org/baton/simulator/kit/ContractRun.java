@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.baton.api.Artifact;
-import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
@@ -18,7 +17,6 @@ import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.Trace;
-import org.baton.spi.ModuleFactory;
 
 /**
  * Checks what the invariants cannot show. The stack masks a bad module by repair, recovery and
@@ -33,6 +31,7 @@ final class ContractRun {
   private static final Workload.Settings BUSY_LOAD = Workload.Settings.steady(2000);
 
   private static final int MAX_BUSY_GROUP_SIZE = 8;
+  private static final int COMPONENT_SWAP_COUNT = 3;
 
   /** Just below the silence at which the stack evicts, and so replaces the instance. */
   private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(2);
@@ -71,17 +70,17 @@ final class ContractRun {
   private final Cluster cluster;
   private final SeededRandom random;
   private final SuspicionRecorder recorder;
+  private final Subject subject;
   private final Artifact jar;
   private final ModuleSpec module;
 
-  ContractRun(Cluster cluster, ModuleFactory factory, Map<String, String> parameters) {
+  ContractRun(Cluster cluster, Subject original) {
     this.cluster = cluster;
     this.random = cluster.getWorld().splitRandom();
-    this.recorder = new SuspicionRecorder(factory);
-    this.jar = cluster.getCatalog().createJar(List.of(recorder));
-    ModuleDescription description = factory.describe();
-    this.module =
-        jar.selectModule(description.kind(), description.name()).withParameters(parameters);
+    this.recorder = new SuspicionRecorder(original.getMain());
+    this.subject = original.wrapMain(_ -> recorder);
+    this.jar = cluster.getCatalog().createJar(subject.factories());
+    this.module = subject.createSpec(jar, jar);
   }
 
   void run() {
@@ -112,6 +111,21 @@ final class ContractRun {
       cluster.runFor(Duration.ofSeconds(5));
       checkNoRollback();
     }
+  }
+
+  /** Replaces the components by equal ones, while requests to them are outstanding. */
+  void checkComponentSwaps() {
+    if (module.components().isEmpty()) {
+      return;
+    }
+    Map<Symptom, Long> counts = countSymptoms();
+    for (int swapIndex = 0; swapIndex < COMPONENT_SWAP_COUNT; swapIndex++) {
+      Artifact copy = cluster.getCatalog().createJar(subject.factories());
+      swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(subject.createSpec(jar, copy)), copy));
+      cluster.runFor(Duration.ofMillis(400));
+    }
+    checkNoRollback();
+    checkSymptoms(counts, "after a swap of its components (see onProviderReplaced), ");
   }
 
   private void checkPause() {
@@ -148,12 +162,7 @@ final class ContractRun {
   }
 
   private void checkHealthyPeriod(String period, Duration duration) {
-    Map<Symptom, Long> counts = new EnumMap<>(Symptom.class);
-    for (Symptom symptom : Symptom.values()) {
-      if (symptom.possibleCauses.contains(module.kind())) {
-        counts.put(symptom, cluster.sumCounter(symptom.getCounterName()));
-      }
-    }
+    Map<Symptom, Long> counts = countSymptoms();
     long frameCount = cluster.getWorld().getNetwork().getFrameCount();
     takeMaxLatency();
     recorder.takeSuspicions();
@@ -163,15 +172,7 @@ final class ContractRun {
     String prefix = "in %d ms without faults %s, ".formatted(duration.toMillis(), period);
     checkNoRollback();
     checkAccuracy(prefix);
-    counts.forEach(
-        (symptom, count) -> {
-          long increase = cluster.sumCounter(symptom.getCounterName()) - count;
-          if (increase > 0) {
-            throw cluster.abort(
-                "no_" + symptom.getCounterName(),
-                prefix + symptom.meaning + " (count: " + increase + ")");
-          }
-        });
+    checkSymptoms(counts, prefix);
     Duration latency = takeMaxLatency();
     if (latency.compareTo(MAX_LATENCY) > 0) {
       throw cluster.abort(
@@ -181,6 +182,28 @@ final class ContractRun {
     }
     checkFrameRate(prefix, cluster.getWorld().getNetwork().getFrameCount() - frameCount, duration);
     cluster.getTotals().add("checks", "healthy_periods", 1);
+  }
+
+  private Map<Symptom, Long> countSymptoms() {
+    Map<Symptom, Long> counts = new EnumMap<>(Symptom.class);
+    for (Symptom symptom : Symptom.values()) {
+      if (symptom.possibleCauses.contains(module.kind())) {
+        counts.put(symptom, cluster.sumCounter(symptom.getCounterName()));
+      }
+    }
+    return counts;
+  }
+
+  private void checkSymptoms(Map<Symptom, Long> counts, String prefix) {
+    counts.forEach(
+        (symptom, count) -> {
+          long increase = cluster.sumCounter(symptom.getCounterName()) - count;
+          if (increase > 0) {
+            throw cluster.abort(
+                "no_" + symptom.getCounterName(),
+                prefix + symptom.meaning + " (count: " + increase + ")");
+          }
+        });
   }
 
   private void checkNoRollback() {

@@ -1,5 +1,6 @@
 package org.baton.simulator.kit;
 
+import java.util.function.UnaryOperator;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Service;
@@ -45,5 +46,15 @@ public class ForwardingContext implements ModuleContext {
   @Override
   public <R> R getReplier(Service<?, R, ?> service, Listener<R> listener) {
     return next.getReplier(service, listener);
+  }
+
+  @Override
+  public <Q> void interceptRequests(Service<Q, ?, ?> service, UnaryOperator<Q> interceptor) {
+    next.interceptRequests(service, interceptor);
+  }
+
+  @Override
+  public <N> void interceptNotifications(Service<?, ?, N> service, UnaryOperator<N> interceptor) {
+    next.interceptNotifications(service, interceptor);
   }
 }

@@ -1,9 +1,12 @@
 package org.baton.simulator.kit;
 
+import java.util.Optional;
+import org.baton.api.Artifact;
+import org.baton.simulator.cluster.Cluster;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.baton.api.ModuleDescription;
+import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
@@ -18,18 +21,32 @@ import org.jspecify.annotations.Nullable;
 public final class ModuleVerifier {
   private static final int MIN_GROUP_SIZE = 3;
 
-  private final ModuleFactory factory;
-  private final Map<String, String> parameters;
+  private final Subject subject;
+  private final boolean checksAgreement;
 
   public ModuleVerifier(ModuleFactory factory, Map<String, String> parameters) {
-    ModuleDescription module = factory.describe();
-    if (module.maxGroupSize() < MIN_GROUP_SIZE) {
+    this(factory, parameters, List.of(), /* allowsDisagreement= */ false);
+  }
+
+  /**
+   * @param companions supplies the main module and the providers that {@code factory} runs with
+   * @param allowsDisagreement overrides {@link ModuleFactory#promisesAgreement}
+   */
+  public ModuleVerifier(
+      ModuleFactory factory,
+      Map<String, String> parameters,
+      List<ModuleFactory> companions,
+      boolean allowsDisagreement) {
+    this.subject = Subject.compose(factory, parameters, companions);
+    if (subject.getMaxGroupSize() < MIN_GROUP_SIZE) {
       throw new IllegalArgumentException(
           "module %s has maxGroupSize %d, but verification needs %d members"
-              .formatted(module.name(), module.maxGroupSize(), MIN_GROUP_SIZE));
+              .formatted(subject.name(), subject.getMaxGroupSize(), MIN_GROUP_SIZE));
     }
-    this.factory = factory;
-    this.parameters = Map.copyOf(parameters);
+    this.checksAgreement =
+        !allowsDisagreement
+            && factory.describe().kind() == ModuleKind.TOTAL_ORDER
+            && subject.factories().stream().allMatch(ModuleFactory::promisesAgreement);
   }
 
   /**
@@ -41,7 +58,7 @@ public final class ModuleVerifier {
   public Outcome verify(long seed, @Nullable Consumer<String> traceOutput) {
     int drawnSize = RunSettings.draw(seed, 0).cluster().memberCount();
     RunSettings settings =
-        RunSettings.draw(seed, Math.min(drawnSize, factory.describe().maxGroupSize()));
+        RunSettings.draw(seed, Math.min(drawnSize, subject.getMaxGroupSize()));
     Outcome contract = checkContract(seed, settings, traceOutput);
     if (!contract.passed()) {
       return contract;
@@ -57,7 +74,7 @@ public final class ModuleVerifier {
     Outcome faults =
         HandlerWatchdog.run(
             new Simulation(seed, settings.cluster(), traceOutput),
-            cluster -> RandomRun.runWithModule(cluster, settings, factory, parameters));
+            cluster -> runFaults(cluster, settings));
     faults.totals().addAll(contract.totals());
     return faults;
   }
@@ -71,6 +88,37 @@ public final class ModuleVerifier {
         ClusterSettings.of(settings.cluster().memberCount()).withModules(modules);
     return HandlerWatchdog.run(
         new Simulation(seed, group, traceOutput),
-        cluster -> new ContractRun(cluster, factory, parameters).run());
+        this::runContract);
+  }
+
+  /** Each node switches providers at its own point of their output, so those swaps are last. */
+  private void runContract(Cluster cluster) {
+    AgreementRecorder recorder = new AgreementRecorder(subject.getMain());
+    ContractRun run = new ContractRun(cluster, attachRecorder(recorder));
+    run.run();
+    checkAgreement(cluster, recorder);
+    run.checkComponentSwaps();
+  }
+
+  private void runFaults(Cluster cluster, RunSettings settings) {
+    AgreementRecorder recorder = new AgreementRecorder(subject.getMain());
+    Subject recorded = attachRecorder(recorder);
+    Artifact jar = cluster.getCatalog().createJar(recorded.factories());
+    RandomRun.runWithModule(cluster, settings, recorded.createSpec(jar, jar), jar);
+    checkAgreement(cluster, recorder);
+  }
+
+  private Subject attachRecorder(AgreementRecorder recorder) {
+    return checksAgreement ? subject.wrapMain(_ -> recorder) : subject;
+  }
+
+  private static void checkAgreement(Cluster cluster, AgreementRecorder recorder) {
+    Optional<String> disagreement = recorder.findDisagreement();
+    if (disagreement.isPresent()) {
+      throw cluster.abort(
+          AgreementRecorder.CHECK,
+          disagreement.get()
+              + "; if the leader's order is meant to prevail, override promisesAgreement()");
+    }
   }
 }

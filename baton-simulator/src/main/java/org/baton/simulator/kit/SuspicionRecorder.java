@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.baton.api.ModuleDescription;
 import org.baton.api.Peer;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
@@ -17,13 +16,12 @@ import org.baton.spi.Service;
 import org.baton.spi.service.FailureDetector;
 
 /** A factory that records whom the latest instance on each member suspects, if it is a detector. */
-final class SuspicionRecorder implements ModuleFactory {
-  private final ModuleFactory factory;
+final class SuspicionRecorder extends ForwardingFactory {
   private final Map<Peer, Set<Peer>> suspectsByObserver = new HashMap<>();
   private final List<String> suspicions = new ArrayList<>();
 
   SuspicionRecorder(ModuleFactory factory) {
-    this.factory = factory;
+    super(factory);
   }
 
   Set<Peer> getSuspects(Peer observer) {
@@ -35,11 +33,6 @@ final class SuspicionRecorder implements ModuleFactory {
     List<String> taken = List.copyOf(suspicions);
     suspicions.clear();
     return taken;
-  }
-
-  @Override
-  public ModuleDescription describe() {
-    return factory.describe();
   }
 
   @Override
@@ -58,7 +51,7 @@ final class SuspicionRecorder implements ModuleFactory {
                 : notifier;
           }
         };
-    return factory.create(recordingContext, roster, parameters);
+    return super.create(recordingContext, roster, parameters);
   }
 
   private final class RecordingEvents implements FailureDetector.Events {

@@ -84,12 +84,7 @@ public final class RandomRun {
   public static void runWithModule(
       Cluster cluster,
       RunSettings settings,
-      ModuleFactory factory,
-      Map<String, String> parameters) {
-    Artifact jar = cluster.getCatalog().createJar(List.of(factory));
-    ModuleDescription description = factory.describe();
-    ModuleSpec module =
-        jar.selectModule(description.kind(), description.name()).withParameters(parameters);
+      ModuleSpec module, Artifact jar) {
     SwapSchedule swaps = new SwapSchedule(cluster, settings);
     swaps.favor(module, jar);
     cluster.await(

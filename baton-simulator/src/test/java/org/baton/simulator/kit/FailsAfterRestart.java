@@ -17,7 +17,7 @@ import org.baton.spi.Roster;
 import org.baton.spi.service.Timer;
 
 /**
- * A sequencer of SPI 1 whose instance throws once its member has started one with another leader.
+ * An order module whose instance throws once its member has started one with another leader.
  */
 final class FailsAfterRestart implements ModuleFactory {
   private final Map<Peer, Peer> latestLeadersByMember = new HashMap<>();

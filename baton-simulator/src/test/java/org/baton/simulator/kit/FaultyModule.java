@@ -21,7 +21,6 @@ import org.baton.spi.Service;
 import org.baton.spi.service.Agreement;
 import org.baton.spi.service.BlockId;
 import org.baton.spi.service.Clock;
-import org.baton.spi.service.Cut;
 import org.baton.spi.service.FailureDetector;
 import org.baton.spi.service.Run;
 import org.baton.spi.service.RunRange;
@@ -113,21 +112,7 @@ enum FaultyModule implements ModuleFactory {
     @Override
     ModuleContext plantFault(ModuleContext context, Roster roster, Onset onset) {
       return replaceCall(
-          context, onset, "propose", call -> List.of(withArgument(call, 1, Cut.EMPTY)));
-    }
-  },
-  PROPOSES_CONFLICTING_CUTS(ModuleKind.TOTAL_ORDER, TurnPassingOrder.NAME) {
-    @Override
-    ModuleContext plantFault(ModuleContext context, Roster roster, Onset onset) {
-      return replaceCall(
-          context, onset, "propose", call -> List.of(call, withArgument(call, 1, Cut.EMPTY)));
-    }
-  },
-  CUTS_FORGED_BLOCKS(ModuleKind.TOTAL_ORDER, TurnPassingOrder.NAME) {
-    @Override
-    ModuleContext plantFault(ModuleContext context, Roster roster, Onset onset) {
-      Cut forged = new Cut(List.of(new BlockId(roster.getSelf().id(), 1_000_000)));
-      return replaceCall(context, onset, "propose", call -> List.of(withArgument(call, 1, forged)));
+          context, onset, "onAgreed", call -> List.of(withArgument(call, 0, List.of())));
     }
   },
   DROPS_BLOCKS(ModuleKind.RELIABLE_MULTICAST, "striped-tree") {

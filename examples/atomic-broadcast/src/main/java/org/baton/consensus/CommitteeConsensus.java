@@ -168,6 +168,14 @@ public abstract class CommitteeConsensus implements ProtocolModule, Consensus {
     scheduleElection(0);
   }
 
+  /** Postpones no election, so a candidate that cannot win does not hold up one that can. */
+  final void stepDown() {
+    if (role == Role.LEADER) {
+      becomeFollower();
+    }
+    role = Role.FOLLOWER;
+  }
+
   /** Called for each message of the current leader. */
   final void followLeader() {
     backoffShift = 0;

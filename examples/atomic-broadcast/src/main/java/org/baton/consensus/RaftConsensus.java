@@ -120,7 +120,7 @@ public final class RaftConsensus extends CommitteeConsensus {
     if (message.term() > term) {
       term = message.term();
       votedFor = null;
-      becomeFollower();
+      stepDown();
     }
     switch (message) {
       case RequestVote request -> onRequestVote(source, request);
@@ -140,6 +140,9 @@ public final class RaftConsensus extends CommitteeConsensus {
     if (isUpToDate && (votedFor == null || votedFor.equals(candidate))) {
       votedFor = candidate;
       leader = candidate;
+      if (!candidate.equals(self)) {
+        becomeFollower();
+      }
       channel.send(candidate, new Vote(term));
     }
   }

@@ -60,6 +60,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   private @Nullable Termination pendingLeave;
   private @Nullable DurabilityGate gate;
   private @Nullable Roster roster;
+  private Set<String> keptJarHashes = Set.of();
   private boolean isArchiving;
   private boolean isRemoved;
 
@@ -177,6 +178,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
       reporter.invalidate();
     }
     roster = newRoster;
+    keptJarHashes = Set.copyOf(state.deployment().keptJarHashes());
     Durability previous = durability;
     durability = state.durability().orElse(null);
     isArchiving = state.isArchiving(local.self().id());
@@ -273,7 +275,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     if (!isArchiving) {
       mayHaveArchives =
           !areSuccessorsSynced(requireNonNull(durability))
-              || !archiver.retireArchives(this::scheduleRetirement);
+              || !archiver.retireArchives(keptJarHashes, this::scheduleRetirement);
       if (mayHaveArchives) {
         scheduleRetirement();
       }

@@ -1,5 +1,6 @@
 package org.baton.core.member.archive;
 
+import java.util.HashSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -148,7 +149,9 @@ final class ArchivedJars {
     retainedHashes = isDryRun ? latest.getAcceptedJarHashes() : latest.getRetainedJarHashes();
     usedHashes.addAll(retainedHashes);
     writes.keySet().retainAll(retainedHashes);
-    session.retainJars(retainedHashes);
+    Set<String> storedHashes = new HashSet<>(retainedHashes);
+    storedHashes.addAll(latest.keptJarHashes());
+    session.retainJars(storedHashes);
     addArrivedJars();
   }
 }

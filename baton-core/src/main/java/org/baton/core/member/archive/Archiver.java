@@ -212,10 +212,10 @@ final class Archiver {
   }
 
   /**
-   * Turns all archives into history and deletes the jars, on a member that no longer archives.
+   * Turns all archives into history and deletes the other jars, on a member that no longer archives.
    * Returns false if the disk is busy.
    */
-  boolean retireArchives(Runnable onFailure) {
+  boolean retireArchives(Set<String> keptJarHashes, Runnable onFailure) {
     if (!queues.isIdle()) {
       return false;
     }
@@ -225,7 +225,7 @@ final class Archiver {
         .run(
             () -> {
               catalog.retireGenerations(_ -> true, local.platform().getEpochSeconds());
-              catalog.deleteJarsExcept(Set.of());
+              catalog.deleteJarsExcept(keptJarHashes);
               return catalog;
             },
             _ -> {},
