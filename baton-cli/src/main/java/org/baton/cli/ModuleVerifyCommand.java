@@ -1,11 +1,11 @@
 package org.baton.cli;
 
-import java.util.ArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -88,7 +88,8 @@ final class ModuleVerifyCommand implements Callable<Integer> {
         moduleName == null ? available : selectByName(available, moduleName, source)) {
       String name = factory.describe().name();
       output.println("verifying " + name + " (" + factory.describe().kind() + ")");
-      ModuleVerifier verifier = new ModuleVerifier(factory, parameters, companions, allowsDisagreement);
+      ModuleVerifier verifier =
+          new ModuleVerifier(factory, parameters, companions, allowsDisagreement);
       boolean passed =
           seeds.runSeeds(
               seed -> verifier.verify(seed, seeds.getTraceOutput(output)),

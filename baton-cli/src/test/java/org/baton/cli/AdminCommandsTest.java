@@ -161,10 +161,13 @@ class AdminCommandsTest extends AdminTestBase {
         ExampleJar.copyManual(directory).registerFactories("org.example.SmallestFirst");
 
     assertAborted("ranked-order requires the service Ranking, which no module provides", caller);
-    provider.replaceText(rankingFile, "RunRange run, int byteCount", "RunRange run, int byteCount, int price");
-    provider.replaceText("java/org/example/RankedOrder.java", "getByteCount(index)", "getByteCount(index), 0");
+    provider.replaceText(
+        rankingFile, "RunRange run, int byteCount", "RunRange run, int byteCount, int price");
+    provider.replaceText(
+        "java/org/example/RankedOrder.java", "getByteCount(index)", "getByteCount(index), 0");
     assertAborted("the service Ranking is incompatible", caller, "--jar", provider.build());
-    provider.replaceText(rankingFile, "  void rank(", "  default int count() { return 0; } void rank(");
+    provider.replaceText(
+        rankingFile, "  void rank(", "  default int count() { return 0; } void rank(");
     assertAborted("the method count must be void", caller, "--jar", provider.build());
   }
 

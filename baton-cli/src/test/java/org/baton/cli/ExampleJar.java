@@ -21,7 +21,8 @@ final class ExampleJar {
   private static final Path EXAMPLE_DIRECTORY = Path.of("../examples/atomic-broadcast/src/main");
   private static final Path MANUAL = Path.of("../docs/writing-a-module.md");
   private static final Pattern LISTING =
-      Pattern.compile("^`src/main/([^`]+)`:\n\n```\\w+\n(.*?)^```", Pattern.MULTILINE | Pattern.DOTALL);
+      Pattern.compile(
+          "^`src/main/([^`]+)`:\n\n```\\w+\n(.*?)^```", Pattern.MULTILINE | Pattern.DOTALL);
 
   private final Path root;
 

@@ -120,7 +120,8 @@ class LocalClusterTest {
     Files.createFile(triggerFile);
     awaitStatus(status -> status.path("modules").equals(initialStatus.get("modules")));
 
-    assertThat(run("history").output()).containsPattern("rolled back .*batch-auction@.* on m\\d#.*return");
+    assertThat(run("history").output())
+        .containsPattern("rolled back .*batch-auction@.* on m\\d#.*return");
     long rollbackIndex = readStatus().get("ordered_index").asLong();
     for (JsonNode member : initialStatus.at("/view/members")) {
       String[] options = {

@@ -57,7 +57,9 @@ final class SimulatorCommandsTest {
   @Test
   void verifyFailsARaftThatSkipsConsensus(@TempDir Path directory) throws IOException {
     ExampleJar example = ExampleJar.copyAtomicBroadcast(directory);
-    String[] command = {"module", "verify", example.build(), "--module=raft-consensus", "--seeds=4"};
+    String[] command = {
+      "module", "verify", example.build(), "--module=raft-consensus", "--seeds=4"
+    };
     assertThat(executeArguments(command)).isZero();
 
     example

@@ -46,7 +46,12 @@ class DistributionTest {
           .filteredOn(it -> it.contains("baton.process.token") && it.contains(memberJar))
           .singleElement(STRING)
           .doesNotContain("baton-simulator", "baton-scenario", "baton-checker", "bcprov");
-      assertThat(installation.runCommand("swap", "--jar=" + example.resolve("atomic-broadcast.jar"), "--module=atomic-broadcast", "--module=raft-consensus"))
+      assertThat(
+              installation.runCommand(
+                  "swap",
+                  "--jar=" + example.resolve("atomic-broadcast.jar"),
+                  "--module=atomic-broadcast",
+                  "--module=raft-consensus"))
           .contains("completed", "atomic-broadcast@", "+raft-consensus@");
 
       await()
@@ -59,7 +64,8 @@ class DistributionTest {
       ProcessBuilder status = installation.createCommand("status");
       // In this mode the JVM exits if it cannot use the cache.
       status.environment().put("BATON_JAVA_OPTIONS", "-XX:AOTMode=on -XX:+PrintCommandLineFlags");
-      assertThat(runProcess(0, status)).contains("baton.aot", "atomic-broadcast@", "+raft-consensus@");
+      assertThat(runProcess(0, status))
+          .contains("baton.aot", "atomic-broadcast@", "+raft-consensus@");
     } finally {
       installation.runCommand("cluster", "down");
     }

@@ -1,6 +1,5 @@
 package org.baton.runtime;
 
-import org.baton.spi.ModuleServices;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import org.baton.api.SwapRequest;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
+import org.baton.spi.ModuleServices;
 import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;

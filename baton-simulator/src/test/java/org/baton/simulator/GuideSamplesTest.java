@@ -1,14 +1,11 @@
 package org.baton.simulator;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.function.BiFunction;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
@@ -24,15 +21,10 @@ import org.baton.spi.ModuleFactory;
 import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
-import org.baton.spi.service.Agreement;
-import org.baton.spi.service.BlockHeader;
 import org.baton.spi.service.BlockId;
 import org.baton.spi.service.BlockStore;
-import org.baton.spi.service.Randomness;
 import org.baton.spi.service.ReliableMulticast;
 import org.baton.spi.service.Run;
-import org.baton.spi.service.RunRange;
-import org.baton.spi.service.Timer;
 import org.junit.jupiter.api.Test;
 
 /** Runs the samples of docs/simulator.md and docs/writing-a-module.md. */

@@ -2,8 +2,6 @@ package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.baton.spi.service.Agreement;
-import org.baton.spi.service.RunRange;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -36,6 +34,7 @@ import org.baton.spi.ModuleFactory;
 import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Agreement;
 import org.baton.spi.service.BlockId;
 import org.baton.spi.service.BlockStore;
 import org.baton.spi.service.Clock;
@@ -43,6 +42,7 @@ import org.baton.spi.service.Cut;
 import org.baton.spi.service.FailureDetector;
 import org.baton.spi.service.ReliableMulticast;
 import org.baton.spi.service.Run;
+import org.baton.spi.service.RunRange;
 import org.baton.spi.service.Transport;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;

@@ -47,7 +47,8 @@ class OrderModulesTest {
 
   /** The window of 80 ms ends before any detector can have a relay demoted. */
   @ParameterizedTest
-  @ValueSource(strings = {"sequencer", "rotating-sequencer", "multi-paxos", "raft", "timestamp-merge"})
+  @ValueSource(
+      strings = {"sequencer", "rotating-sequencer", "multi-paxos", "raft", "timestamp-merge"})
   void pausedRelaysDoNotStallTheirGroups(String orderName) {
     runGroup(
         orderName,
@@ -73,7 +74,8 @@ class OrderModulesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sequencer", "rotating-sequencer", "multi-paxos", "raft", "timestamp-merge"})
+  @ValueSource(
+      strings = {"sequencer", "rotating-sequencer", "multi-paxos", "raft", "timestamp-merge"})
   void pausedLeaderCostsOneRecoveryAndNoDeadline(String orderName) {
     runGroup(
         orderName,

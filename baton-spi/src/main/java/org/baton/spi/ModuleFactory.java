@@ -26,9 +26,10 @@ public interface ModuleFactory {
   }
 
   /**
-   * Creates an instance with the role that {@link #describeServices} declares. The stack replaces the instance
-   * whenever the members change, so an algorithm never handles a membership change. A member also
-   * creates one instance on another thread when it loads the module, and never starts it.
+   * Creates an instance with the role that {@link #describeServices} declares. The stack replaces
+   * the instance whenever the members change, so an algorithm never handles a membership change. A
+   * member also creates one instance on another thread when it loads the module, and never starts
+   * it.
    *
    * @throws IllegalArgumentException if a parameter is invalid; the swap is then refused
    */

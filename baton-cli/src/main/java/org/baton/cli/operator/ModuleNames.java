@@ -2,9 +2,9 @@ package org.baton.cli.operator;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.LinkedHashMap;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -79,7 +79,8 @@ final class ModuleNames {
     parts.forEach(
         (module, part) -> {
           if (module.services().role() != ModuleServices.Role.MAIN) {
-            ModuleSpec base = requireNonNull(specs.getOrDefault(part.kind(), bases.get(part.kind())));
+            ModuleSpec base =
+                requireNonNull(specs.getOrDefault(part.kind(), bases.get(part.kind())));
             specs.put(
                 part.kind(),
                 module

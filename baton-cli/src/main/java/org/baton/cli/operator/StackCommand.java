@@ -12,7 +12,8 @@ import picocli.CommandLine.ExitCode;
 /** {@code baton stack}. */
 @Command(
     name = "stack",
-    description = "Show one member's modules, and the services that each provides, intercepts and requires.",
+    description =
+        "Show one member's modules, and the services that each provides, intercepts and requires.",
     exitCodeList = {
       "0:Success.",
       "1:The member has no majority, so its modules may be out of date.",

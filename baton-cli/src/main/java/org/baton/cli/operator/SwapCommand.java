@@ -1,6 +1,5 @@
 package org.baton.cli.operator;
 
-import org.baton.cli.operator.ModuleNames.Candidate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.Map;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
+import org.baton.cli.operator.ModuleNames.Candidate;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.AdminClient.UnavailableException;
@@ -35,14 +35,18 @@ public final class SwapCommand extends ReplacementCommand {
       description = "Modules on the members' class path, at most one of each kind.")
   private List<String> builtInNames = new ArrayList<>();
 
-  @Option(names = "--jar", paramLabel = "FILE", description = "A module jar to distribute. May be repeated.")
+  @Option(
+      names = "--jar",
+      paramLabel = "FILE",
+      description = "A module jar to distribute. May be repeated.")
   private List<Path> jarFiles = new ArrayList<>();
 
   @Option(
       names = "--module",
       paramLabel = "NAME",
-      description = "A module of the jars. Required if a jar has several. A provider or an interceptor alone"
- + " changes only that part of the active modules.")
+      description =
+          "A module of the jars. Required if a jar has several. A provider or an interceptor alone"
+              + " changes only that part of the active modules.")
   private List<String> jarModuleNames = new ArrayList<>();
 
   @Option(
@@ -101,7 +105,9 @@ public final class SwapCommand extends ReplacementCommand {
           List<Candidate> modules = listJarModules(file, jar);
           if (jarModuleNames.isEmpty() && modules.size() > 1) {
             throw new IllegalArgumentException(
-                file + " has several modules; select with --module: " + ModuleNames.describe(modules));
+                file
+                    + " has several modules; select with --module: "
+                    + ModuleNames.describe(modules));
           }
           available.addAll(modules);
         });

@@ -56,7 +56,8 @@ import java.util.stream.IntStream;
  * }
  * }</pre>
  *
- * <p>A jar's services run over a bridge, so no stub refers to the class loader of a swappable module.
+ * <p>A jar's services run over a bridge, so no stub refers to the class loader of a swappable
+ * module.
  */
 final class HandleGenerator {
   private static final Map<Class<?>, Constructor<?>> STUB_CONSTRUCTORS = new ConcurrentHashMap<>();

@@ -146,10 +146,12 @@ final class InstalledModule implements FixedModuleContext {
   @Override
   public <N> void interceptNotifications(Service<?, ?, N> service, UnaryOperator<N> interceptor) {
     Route route = declareInterception(service, notificationInterceptions);
-    Endpoint next = isSupervised() ? route.getNotificationEndpointAfter(this) : route.getNotificationEntry();
+    Endpoint next =
+        isSupervised() ? route.getNotificationEndpointAfter(this) : route.getNotificationEntry();
     N handler = interceptor.apply(handles.createContinuation(service.notifications(), route, next));
     if (isSupervised()) {
-      notificationInterceptions.add(new Declaration(route, createHandler(service.notifications(), handler)));
+      notificationInterceptions.add(
+          new Declaration(route, createHandler(service.notifications(), handler)));
     } else {
       route.setNotificationEntry(new Handler(this, handler));
     }
@@ -171,7 +173,8 @@ final class InstalledModule implements FixedModuleContext {
     } else if (!provided.equals(List.of(expected.getService()))) {
       throw new ContractViolation(
           "%s must provide %s alone, but provides %s"
-              .formatted(this, ModuleBindings.formatName(expected).replaceFirst(".*/", ""), provided));
+              .formatted(
+                  this, ModuleBindings.formatName(expected).replaceFirst(".*/", ""), provided));
     }
   }
 
@@ -342,7 +345,10 @@ final class InstalledModule implements FixedModuleContext {
   private Route declare(Service<?, ?, ?> service) {
     if (supervisor != null && !supervisor.permits(service)) {
       throw new ContractViolation(
-          this + " requires " + service + ", which no module provides to a module of its kind;"
+          this
+              + " requires "
+              + service
+              + ", which no module provides to a module of its kind;"
               + " list a service of your own in describeServices()");
     }
     if (phase != Phase.DECLARING) {

@@ -33,7 +33,8 @@ public record ModuleBindings(
 
   static ModuleBindings of(InstalledModule module, Collection<Route> routes) {
     List<String> provided = listNames(routes.stream().filter(route -> route.isProvidedBy(module)));
-    List<String> intercepted = listNames(routes.stream().filter(route -> route.isInterceptedBy(module)));
+    List<String> intercepted =
+        listNames(routes.stream().filter(route -> route.isInterceptedBy(module)));
     ModuleIdentity identity = module.getIdentity();
     State state = State.FIXED;
     if (!identity.scope().equals(Scope.LIVE)) {
@@ -42,7 +43,8 @@ public record ModuleBindings(
       state = provided.isEmpty() && intercepted.isEmpty() ? State.RETIRING : State.ACTIVE;
     }
     List<String> required = listNames(module.getRequiredRoutes().stream());
-    return new ModuleBindings(identity.id(), identity.name(), state, provided, required, intercepted);
+    return new ModuleBindings(
+        identity.id(), identity.name(), state, provided, required, intercepted);
   }
 
   static String formatName(Route route) {

@@ -1,9 +1,9 @@
 package org.baton.core.stack;
 
-import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.Service;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +116,8 @@ final class Route {
   }
 
   /** An interceptor that has been unbound passes the calls that it still holds to {@code last}. */
-  private static Endpoint findSuccessor(List<Handler> chain, InstalledModule module, Endpoint last) {
+  private static Endpoint findSuccessor(
+      List<Handler> chain, InstalledModule module, Endpoint last) {
     for (int index = chain.size() - 2; index >= 0; index--) {
       if (chain.get(index).module() == module) {
         return chain.get(index + 1);

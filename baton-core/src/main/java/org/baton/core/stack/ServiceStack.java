@@ -114,7 +114,11 @@ public final class ServiceStack {
       HandlerTimeBudget.Account account) {
     Route route = getRoute(identity.scope().resolve(service));
     // More requests can arrive during a suspension than a route holds.
-    launch(new InstalledModule(this, identity, supervisor, account), route, route::bindNullProvider, constructor);
+    launch(
+        new InstalledModule(this, identity, supervisor, account),
+        route,
+        route::bindNullProvider,
+        constructor);
   }
 
   /**
@@ -127,7 +131,11 @@ public final class ServiceStack {
       Function<ModuleContext, ProtocolModule> constructor,
       Supervisor supervisor,
       HandlerTimeBudget.Account account) {
-    launch(new InstalledModule(this, identity, supervisor, account), service.map(this::getRoute).orElse(null), () -> {}, constructor);
+    launch(
+        new InstalledModule(this, identity, supervisor, account),
+        service.map(this::getRoute).orElse(null),
+        () -> {},
+        constructor);
   }
 
   private void launch(
@@ -174,7 +182,9 @@ public final class ServiceStack {
     getRoute(service).bindNullProvider();
   }
 
-  /** Makes a module neither a provider nor an interceptor. It still gets replies and notifications. */
+  /**
+   * Makes a module neither a provider nor an interceptor. It still gets replies and notifications.
+   */
   public void unbindModule(long moduleId) {
     InstalledModule module = listeners.findModule(moduleId);
     if (module != null && module.isActive()) {

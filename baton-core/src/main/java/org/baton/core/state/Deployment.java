@@ -38,7 +38,7 @@ public record Deployment(
     SwapHistory history,
     int missCount,
     int missExpiry,
- List<String> keptJarHashes) {
+    List<String> keptJarHashes) {
   static Deployment found(List<ModuleSpec> modules) {
     List<ModuleSpec> sorted =
         modules.stream().sorted(Comparator.comparing(ModuleSpec::kind)).toList();
@@ -60,7 +60,8 @@ public record Deployment(
         Optional.empty(),
         SwapHistory.EMPTY,
         0,
-        0, List.of());
+        0,
+        List.of());
   }
 
   public Installation getInstallation(ModuleKind kind) {

@@ -2,8 +2,6 @@ package org.baton.core.state;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -12,6 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
@@ -69,13 +69,15 @@ final class DeploymentEditor {
         Optional.ofNullable(swap),
         history,
         missCount,
-        missExpiry, keptJarHashes);
+        missExpiry,
+        keptJarHashes);
   }
 
   /** Gives the modules of a kind new instances. */
   void restart(ModuleKind kind) {
     Installation current = getInstallation(kind);
-    installations.put(kind, current.withInstances(++lastModuleId, reserveComponentIds(current.spec())));
+    installations.put(
+        kind, current.withInstances(++lastModuleId, reserveComponentIds(current.spec())));
   }
 
   void recordFailure(Command.RecordLocalFailure command) {
@@ -221,7 +223,8 @@ final class DeploymentEditor {
     ModuleSpec oldSpec = replaced.spec();
     Installation installed = getInstallation(oldSpec.kind());
     ModuleSpec spec = installed.spec();
-    if (spec.equals(oldSpec) || !spec.listParts().getFirst().equals(oldSpec.listParts().getFirst())) {
+    if (spec.equals(oldSpec)
+        || !spec.listParts().getFirst().equals(oldSpec.listParts().getFirst())) {
       return;
     }
     boolean keepsInterceptors = listInterceptors(spec).equals(listInterceptors(oldSpec));
@@ -316,7 +319,9 @@ final class DeploymentEditor {
 
   private void install(ModuleSpec spec, ModuleSpec fallback) {
     long id = ++lastModuleId;
-    installations.put(spec.kind(), new Installation(spec, fallback, id, id).withInstances(id, reserveComponentIds(spec)));
+    installations.put(
+        spec.kind(),
+        new Installation(spec, fallback, id, id).withInstances(id, reserveComponentIds(spec)));
     if (spec.kind() == ModuleKind.TOTAL_ORDER) {
       missCount = 0;
     }

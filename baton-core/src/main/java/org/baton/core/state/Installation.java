@@ -10,7 +10,8 @@ import org.baton.api.Peer;
  *
  * @param fallback what replaces {@code spec} if it fails
  * @param installationId identifies this installation of {@code spec}, and increases with each
- * @param instanceId the id of the main module's current instance. It changes with the roster, and not with a swap of components alone
+ * @param instanceId the id of the main module's current instance. It changes with the roster, and
+ *     not with a swap of components alone
  * @param lastFailure the last failure that was local to one host
  * @param awaitsStart the generation has inherited it, and it has yet to run on all nodes at once.
  *     Until then no view, joiner or archive waits for it, and only a failure on all nodes rolls it
@@ -44,21 +45,35 @@ public record Installation(
 
   Installation withInstances(long newInstanceId, List<Long> newComponentIds) {
     return new Installation(
-        spec, fallback, installationId, newInstanceId, lastFailure, awaitsStart, List.copyOf(newComponentIds));
+        spec,
+        fallback,
+        installationId,
+        newInstanceId,
+        lastFailure,
+        awaitsStart,
+        List.copyOf(newComponentIds));
   }
 
   Installation withFailure(LocalFailure failure) {
     return new Installation(
-        spec, fallback, installationId, instanceId, Optional.of(failure), awaitsStart, componentIds);
+        spec,
+        fallback,
+        installationId,
+        instanceId,
+        Optional.of(failure),
+        awaitsStart,
+        componentIds);
   }
 
   /** Forgets the last failure, which a start on all nodes has refuted. */
   Installation withConfirmedStart() {
-    return new Installation(spec, fallback, installationId, instanceId, Optional.empty(), false, componentIds);
+    return new Installation(
+        spec, fallback, installationId, instanceId, Optional.empty(), false, componentIds);
   }
 
   Installation withPendingStart() {
-    return new Installation(spec, fallback, installationId, instanceId, lastFailure, true, componentIds);
+    return new Installation(
+        spec, fallback, installationId, instanceId, lastFailure, true, componentIds);
   }
 
   /** Tells whether a rollback would install different code or parameters. */

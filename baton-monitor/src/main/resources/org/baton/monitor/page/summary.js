@@ -117,9 +117,10 @@ function assessGroup(state) {
 }
 
 /** @param {ModuleSpec} module */
-function describeModule({ artifact_hash, parameters }) {
+function describeModule({ artifact_hash, parameters, components }) {
   const origin = artifact_hash ? `jar ${artifact_hash.slice(0, 12)}` : "class path";
-  return [origin, ...Object.entries(parameters).map((entry) => entry.join("="))].join(", ");
+  const settings = Object.entries(parameters).map((entry) => entry.join("="));
+  return [origin, ...settings, ...components.map(({ name }) => `+${name}`)].join(", ");
 }
 
 /**

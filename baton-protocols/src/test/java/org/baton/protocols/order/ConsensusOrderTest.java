@@ -4,11 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.baton.spi.ModuleFactory;
-import org.baton.spi.ProtocolModule;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +14,9 @@ import org.baton.api.Peer;
 import org.baton.protocols.TestGroup;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
+import org.baton.spi.ModuleFactory;
 import org.baton.spi.Parameters;
+import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
 import org.baton.spi.service.Agreement;
@@ -29,6 +26,9 @@ import org.baton.spi.service.Clock;
 import org.baton.spi.service.Randomness;
 import org.baton.spi.service.RunRange;
 import org.baton.spi.service.Transport;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The stack would mask a disagreement, so this runs the instances on an adversarial network. */
 class ConsensusOrderTest {
@@ -71,8 +71,8 @@ class ConsensusOrderTest {
     Instance(ModuleFactory factory, Roster roster, int committeeSize) {
       self = roster.getSelf();
       module =
-factory.create(
-                      this, roster, new Parameters(Map.of("committee_size", "" + committeeSize)));
+          factory.create(
+              this, roster, new Parameters(Map.of("committee_size", "" + committeeSize)));
     }
 
     /** Each member gets its own lane, so that competing leaders propose different values. */
@@ -142,8 +142,8 @@ factory.create(
 
     @Override
     public <Q> void provide(Service<Q, ?, ?> service, Q provider) {
- agreement = (Agreement) provider;
-}
+      agreement = (Agreement) provider;
+    }
 
     @Override
     public <R> Listener<R> listen(Service<?, R, ?> service, R handler) {
@@ -171,7 +171,8 @@ factory.create(
 
   @ParameterizedTest
   @MethodSource("listFactories")
-  void outputsArePrefixesOfOneSequenceUnderLossReorderingAndCompetingLeaders(ModuleFactory factory) {
+  void outputsArePrefixesOfOneSequenceUnderLossReorderingAndCompetingLeaders(
+      ModuleFactory factory) {
     int leaderChangeCount = 0;
     for (int seed = 1; seed <= 500; seed++) {
       List<Instance> coordinators = startInstances(factory, seed);
@@ -216,7 +217,9 @@ factory.create(
     group
         .voters()
         .forEach(
-            voter -> instances.put(voter, new Instance(factory, group.createRoster(voter), 3 + seed % 3)));
+            voter ->
+                instances.put(
+                    voter, new Instance(factory, group.createRoster(voter), 3 + seed % 3)));
     instances.values().forEach(instance -> instance.module.start());
     return instances.values().stream().limit(3).toList();
   }

@@ -3,8 +3,6 @@ package org.baton.runtime.loader;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.regex.Pattern;
-import org.baton.core.platform.ModuleLoader.Refused;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.MalformedURLException;
@@ -17,8 +15,10 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.baton.core.platform.ModuleLoader.Refused;
 import org.baton.spi.ModuleFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,8 @@ final class ModuleClassLoader extends ClassLoader {
       List.of("org.baton.api.", "org.baton.spi.", "org.jspecify.");
   private static final String CLASS_SUFFIX = ".class";
 
-  private static final Pattern REMOVED_TYPE = Pattern.compile("org/baton/spi/service/(?:TotalOrder|VoteLog)");
+  private static final Pattern REMOVED_TYPE =
+      Pattern.compile("org/baton/spi/service/(?:TotalOrder|VoteLog)");
 
   private final JarContents jar;
   private final Set<String> factoryPackages;

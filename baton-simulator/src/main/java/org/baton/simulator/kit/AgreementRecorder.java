@@ -56,7 +56,8 @@ final class AgreementRecorder extends ForwardingFactory {
           for (int index = 1; index < common.size(); index++) {
             RunId first = common.get(index - 1);
             RunId second = common.get(index);
-            if (other.getValue().getOrDefault(first, 0) > other.getValue().getOrDefault(second, 0)) {
+            if (other.getValue().getOrDefault(first, 0)
+                > other.getValue().getOrDefault(second, 0)) {
               return Optional.of(
                   "%s output %s before %s, and %s output them in the opposite order"
                       .formatted(output.getKey(), first, second, other.getKey()));

@@ -1,13 +1,13 @@
 package org.baton.simulator.kit;
 
-import java.util.Optional;
-import org.baton.api.Artifact;
-import org.baton.simulator.cluster.Cluster;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.baton.api.Artifact;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
+import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.Simulation;
@@ -57,8 +57,7 @@ public final class ModuleVerifier {
    */
   public Outcome verify(long seed, @Nullable Consumer<String> traceOutput) {
     int drawnSize = RunSettings.draw(seed, 0).cluster().memberCount();
-    RunSettings settings =
-        RunSettings.draw(seed, Math.min(drawnSize, subject.getMaxGroupSize()));
+    RunSettings settings = RunSettings.draw(seed, Math.min(drawnSize, subject.getMaxGroupSize()));
     Outcome contract = checkContract(seed, settings, traceOutput);
     if (!contract.passed()) {
       return contract;
@@ -86,9 +85,7 @@ public final class ModuleVerifier {
         settings.cluster().modules().stream().map(it -> it.withParameters(Map.of())).toList();
     ClusterSettings group =
         ClusterSettings.of(settings.cluster().memberCount()).withModules(modules);
-    return HandlerWatchdog.run(
-        new Simulation(seed, group, traceOutput),
-        this::runContract);
+    return HandlerWatchdog.run(new Simulation(seed, group, traceOutput), this::runContract);
   }
 
   /** Each node switches providers at its own point of their output, so those swaps are last. */

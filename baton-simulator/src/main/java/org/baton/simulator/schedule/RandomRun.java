@@ -1,10 +1,8 @@
 package org.baton.simulator.schedule;
 
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.baton.api.Artifact;
-import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 import org.baton.core.block.SealedRun;
@@ -19,7 +17,6 @@ import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.Trace;
 import org.baton.simulator.platform.World;
-import org.baton.spi.ModuleFactory;
 import org.jspecify.annotations.Nullable;
 
 /** The run that a seed stands for. */
@@ -82,9 +79,7 @@ public final class RandomRun {
 
   /** Runs the faults of {@code settings}, with most swaps going to or from one module. */
   public static void runWithModule(
-      Cluster cluster,
-      RunSettings settings,
-      ModuleSpec module, Artifact jar) {
+      Cluster cluster, RunSettings settings, ModuleSpec module, Artifact jar) {
     SwapSchedule swaps = new SwapSchedule(cluster, settings);
     swaps.favor(module, jar);
     cluster.await(

@@ -16,9 +16,7 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Timer;
 
-/**
- * An order module whose instance throws once its member has started one with another leader.
- */
+/** An order module whose instance throws once its member has started one with another leader. */
 final class FailsAfterRestart implements ModuleFactory {
   private final Map<Peer, Peer> latestLeadersByMember = new HashMap<>();
   private final Set<Peer> failedMembers = new HashSet<>();

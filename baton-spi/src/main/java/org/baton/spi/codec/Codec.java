@@ -1,15 +1,16 @@
 package org.baton.spi.codec;
 
-import java.lang.reflect.Type;
-
 import static java.util.Objects.requireNonNull;
+
+import java.lang.reflect.Type;
 
 /**
  * Encodes a message type as bytes, with a layout derived from its declaration.
  *
  * <p>A type is a record, or a sealed interface of records. A component is one of those, a {@code
  * boolean}, {@code int}, {@code long}, {@code double}, {@code String}, {@code byte[]} or enum, or a
- * {@code Listener}, or a {@code List}, {@code Map} or {@code Optional} of supported types. Types cannot be recursive.
+ * {@code Listener}, or a {@code List}, {@code Map} or {@code Optional} of supported types. Types
+ * cannot be recursive.
  *
  * <p>A record can gain components at its end. A reader skips the components that it does not know,
  * and gives those that the writer did not know their default: zero, false, empty, the first enum

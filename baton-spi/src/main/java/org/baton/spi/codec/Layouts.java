@@ -1,6 +1,5 @@
 package org.baton.spi.codec;
 
-import org.baton.spi.Listener;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.baton.spi.Listener;
 
 /**
  * Derives layouts from type declarations. As a ClassValue, it caches them without pinning the class

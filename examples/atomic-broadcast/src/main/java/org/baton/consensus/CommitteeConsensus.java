@@ -294,7 +294,8 @@ public abstract class CommitteeConsensus implements ProtocolModule, Consensus {
     }
 
     @Override
-    public final ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
+    public final ProtocolModule create(
+        ModuleContext context, Roster roster, Parameters parameters) {
       CommitteeConsensus consensus =
           constructor.create(context, roster, parameters, context.getNotifier(Consensus.SERVICE));
       context.provide(Consensus.SERVICE, consensus);

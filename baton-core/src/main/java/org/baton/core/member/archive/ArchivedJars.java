@@ -1,7 +1,7 @@
 package org.baton.core.member.archive;
 
-import java.util.HashSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

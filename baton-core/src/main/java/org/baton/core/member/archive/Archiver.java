@@ -212,8 +212,8 @@ final class Archiver {
   }
 
   /**
-   * Turns all archives into history and deletes the other jars, on a member that no longer archives.
-   * Returns false if the disk is busy.
+   * Turns all archives into history and deletes the other jars, on a member that no longer
+   * archives. Returns false if the disk is busy.
    */
   boolean retireArchives(Set<String> keptJarHashes, Runnable onFailure) {
     if (!queues.isIdle()) {

@@ -14,7 +14,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.View;
@@ -213,7 +212,9 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
         findStall(health.map(GroupHealth::maxSendWaitNanos).orElse(0L)),
         deployment == null
             ? List.of()
-            : deployment.getAcceptedModules().stream().filter(it -> !it.listArtifactHashes().isEmpty()).toList());
+            : deployment.getAcceptedModules().stream()
+                .filter(it -> !it.listArtifactHashes().isEmpty())
+                .toList());
   }
 
   private Optional<Stall> findStall(long maxSendWaitNanos) {

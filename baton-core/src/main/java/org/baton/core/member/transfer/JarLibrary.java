@@ -2,7 +2,6 @@ package org.baton.core.member.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import org.baton.core.node.compose.LoadedPart;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -26,6 +25,7 @@ import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 import org.baton.core.member.service.OwnNode;
+import org.baton.core.node.compose.LoadedPart;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
 import org.baton.core.service.ModuleLibrary;
@@ -39,7 +39,6 @@ import org.baton.core.text.PlainTextLogger;
 import org.baton.core.text.ThrowableCopy;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
-import org.baton.spi.ModuleFactory;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Timer;

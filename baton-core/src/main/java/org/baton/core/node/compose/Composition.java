@@ -57,7 +57,9 @@ public record Composition(List<LoadedPart> parts) implements ModuleFactory {
         }
         LoadedPart provider = parts.get(providerIndex);
         List<String> provided =
-            provider.signatures().getOrDefault(provider.services().provided().orElseThrow(), List.of());
+            provider
+                .signatures()
+                .getOrDefault(provider.services().provided().orElseThrow(), List.of());
         if (!provided.equals(use.getValue())) {
           throw new ModuleLoader.Refused(
               "the service %s is incompatible: only %s has %s, and only %s has %s"

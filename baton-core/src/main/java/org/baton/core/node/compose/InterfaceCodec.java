@@ -140,7 +140,9 @@ final class InterfaceCodec {
   private static Operation createOperation(Method method) {
     if (method.getReturnType() != void.class) {
       throw new IllegalArgumentException(
-          "the method " + method.getName() + " must be void; answer with a reply or a notification");
+          "the method "
+              + method.getName()
+              + " must be void; answer with a reply or a notification");
     }
     method.setAccessible(true);
     List<Type> types = List.of(method.getGenericParameterTypes());
@@ -183,7 +185,8 @@ final class InterfaceCodec {
           .collect(joining(", ", name + "(", ")"));
     }
     if (plain.isEnum()) {
-      return name + Arrays.stream(plain.getEnumConstants()).map(it -> ((Enum<?>) it).name()).toList();
+      return name
+          + Arrays.stream(plain.getEnumConstants()).map(it -> ((Enum<?>) it).name()).toList();
     }
     if (plain.isSealed()) {
       return name

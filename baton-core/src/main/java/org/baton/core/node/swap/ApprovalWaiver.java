@@ -1,10 +1,9 @@
 package org.baton.core.node.swap;
 
-import org.baton.core.state.Deployment;
 import java.util.List;
 import java.util.Set;
-import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.state.Deployment;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.GroupState;

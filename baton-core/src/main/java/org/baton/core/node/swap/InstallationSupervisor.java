@@ -3,10 +3,10 @@ package org.baton.core.node.swap;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import org.baton.core.state.Installation;
 import java.util.Optional;
 import org.baton.core.service.ModuleFault;
 import org.baton.core.stack.HandlerTimeBudget;
+import org.baton.core.state.Installation;
 import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
 

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -133,7 +132,11 @@ final class RunningComposition {
       if (id != mainId && !componentIds.contains(id)) {
         stack.unbindModule(id);
         replacedComponents.add(new ReplacedComponent(id, nowNanos));
-        requireNonNull(instances.remove(id)).part.services().provided().ifPresent(unboundServices::add);
+        requireNonNull(instances.remove(id))
+            .part
+            .services()
+            .provided()
+            .ifPresent(unboundServices::add);
       }
     }
     unboundServices.forEach(service -> reportReplacement(service.name()));

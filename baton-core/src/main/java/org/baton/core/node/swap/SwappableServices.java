@@ -1,8 +1,5 @@
 package org.baton.core.node.swap;
 
-import org.baton.core.node.compose.LoadedPart;
-import org.baton.core.platform.ModuleLoader;
-import org.baton.spi.ModuleServices;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -10,10 +7,13 @@ import java.util.regex.Pattern;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.node.compose.LoadedPart;
 import org.baton.core.node.relay.LogSettings;
+import org.baton.core.platform.ModuleLoader;
 import org.baton.core.stack.Supervisor;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
+import org.baton.spi.ModuleServices;
 import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;

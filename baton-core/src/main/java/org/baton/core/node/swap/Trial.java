@@ -2,14 +2,14 @@ package org.baton.core.node.swap;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.core.node.block.BlockStoreModule;
@@ -107,7 +107,9 @@ final class Trial {
             (prefix, cause) -> onModuleFault(spec, scope.resolve(service), prefix, cause));
     compositions.put(spec, modules);
     List<Long> componentIds =
-        LongStream.range(firstComponentId, firstComponentId + spec.components().size()).boxed().toList();
+        LongStream.range(firstComponentId, firstComponentId + spec.components().size())
+            .boxed()
+            .toList();
     modules.launchMissingModules(spec, factory, componentIds, roster, () -> {});
   }
 

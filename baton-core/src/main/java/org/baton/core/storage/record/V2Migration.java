@@ -153,7 +153,8 @@ final class V2Migration {
         new SwapHistory(
             mapList(old.history(), V2Migration::toHistoryEntry), SwapProposal.UNSIGNED, List.of()),
         old.stallCount(),
-        old.stallExpiry(), List.of());
+        old.stallExpiry(),
+        List.of());
   }
 
   /**

@@ -149,7 +149,8 @@ class JarLibraryTest {
                 .filter(_ -> swapPending),
             initial.history(),
             0,
-            0, List.of());
+            0,
+            List.of());
     GroupState state = FakeNetwork.createState(voters, List.of(), deployment);
     members.forEach(it -> it.member.notifyState(state));
   }
