@@ -116,6 +116,7 @@ final class OwnServiceTest {
   private static final ProtocolModule STATELESS_MODULE = new ProtocolModule() {};
 
   private final List<Artifact> jars = new ArrayList<>();
+  private int jarBytes = 1000;
   private final Map<Peer, Caller> latestCallers = new HashMap<>();
 
   @Test
@@ -146,6 +147,7 @@ final class OwnServiceTest {
         (cluster, module) -> {
           var slowMember = Scripts.listOrdinary(cluster).getFirst();
           Caller caller = latestCallers.get(slowMember.getSelf());
+          jarBytes = 4 << 20;
           ModuleSpec second = addProvider(cluster, "second");
           cluster.getFaults().pause(slowMember, Duration.ofMillis(1800));
 
@@ -342,7 +344,7 @@ final class OwnServiceTest {
   }
 
   private ModuleSpec addJar(Cluster cluster, Factory factory) {
-    jars.add(cluster.getCatalog().createJar(List.of(factory)));
+    jars.add(cluster.getCatalog().createJar(List.of(factory), jarBytes));
     return jars.getLast().selectModule(factory.kind(), factory.name());
   }
 

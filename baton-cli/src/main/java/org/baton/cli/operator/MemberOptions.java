@@ -252,8 +252,7 @@ final class MemberOptions {
     runForOption(
         "--modules",
         () ->
-            ModuleNames.select(moduleNames, Baton.listModules(), "the class path")
-                .forEach(module -> config.module(ModuleSpec.of(module.kind(), module.name()))));
+            ModuleNames.createSpecs(ModuleNames.selectBuiltIns(moduleNames, Baton.listModules()), Map.of(), List.of(), List.of()).forEach(config::module));
     return config.seeds(seeds).build();
   }
 

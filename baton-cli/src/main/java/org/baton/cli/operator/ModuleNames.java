@@ -40,6 +40,14 @@ final class ModuleNames {
     return names.stream().map(name -> findCandidate(name, available, source)).toList();
   }
 
+  static List<Candidate> selectBuiltIns(List<String> names, List<ModuleDescription> builtIns) {
+    return select(names, toCandidates(builtIns), "the class path");
+  }
+
+  static List<Candidate> toCandidates(List<ModuleDescription> builtIns) {
+    return builtIns.stream().map(it -> new Candidate(it, ModuleServices.ofMainModule(), "")).toList();
+  }
+
   /**
    * Returns a spec for each kind that the command changes. A component joins or changes the {@code
    * active} modules. A main module keeps their components if it declares a service, and otherwise

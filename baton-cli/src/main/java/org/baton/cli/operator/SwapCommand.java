@@ -1,5 +1,6 @@
 package org.baton.cli.operator;
 
+import org.baton.api.ModuleDescription;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,15 +88,12 @@ public final class SwapCommand extends ReplacementCommand {
   }
 
   private List<Candidate> selectBuiltIns(AdminClient client) throws UnavailableException {
-    List<Candidate> builtIns =
-        client.listModules().stream()
-            .map(module -> new Candidate(module, ModuleServices.ofMainModule(), ""))
-            .toList();
+    List<ModuleDescription> builtIns = client.listModules();
     if (builtInNames.isEmpty() && removedNames.isEmpty()) {
       throw new IllegalArgumentException(
-          "expected --jar FILE or a built-in module: " + ModuleNames.describe(builtIns));
+          "expected --jar FILE or a built-in module: " + ModuleNames.describe(ModuleNames.toCandidates(builtIns)));
     }
-    return ModuleNames.select(builtInNames, builtIns, "the class path");
+    return ModuleNames.selectBuiltIns(builtInNames, builtIns);
   }
 
   private List<Candidate> selectJarModules(Map<Path, Artifact> jars) {

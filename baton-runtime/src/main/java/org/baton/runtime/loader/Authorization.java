@@ -1,5 +1,6 @@
 package org.baton.runtime.loader;
 
+import java.util.stream.Stream;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
@@ -61,13 +62,20 @@ record Authorization(long expiryMillis, byte[] certificateChain, byte[] signatur
           case DRY_RUN -> 1;
           case ROLLBACK -> 2;
         };
-    // A request has one main module of each kind, so a repeated kind is that of a component.
-    var modules = request.listParts().stream().map(Authorization::toSignedModule).toList();
+    var modules = request.modules().stream().flatMap(Authorization::toSignedModules).toList();
     byte[] statement =
         Codec.ofFixedLayout(Statement.class)
             .encode(new Statement(PURPOSE, group, request.id(), mode, modules, expiryMillis));
     ByteBuffer data = ByteBuffer.allocate(statement.length + certificateChain.length);
     return data.put(statement).put(certificateChain).array();
+  }
+
+  /** Each component follows its main module, with the kind 3 and the name SERVICE/NAME. */
+  private static Stream<SignedModule> toSignedModules(ModuleSpec spec) {
+    return Stream.concat(
+        Stream.of(toSignedModule(spec)),
+        spec.components().stream()
+            .map(it -> new SignedModule(3, it.service() + "/" + it.name(), new TreeMap<>(it.parameters()), it.artifactHash())));
   }
 
   private static SignedModule toSignedModule(ModuleSpec spec) {

@@ -40,10 +40,20 @@ class SignedDataTest {
         .isEqualTo(PURPOSE + expectedFields + "cafe");
   }
 
+  @Test
+  void everyFieldOfAComponentIsSigned() {
+    ModuleSpec main = ModuleSpec.of(ModuleKind.TOTAL_ORDER, "o");
+    ModuleSpec module = main.withProvider("S", new ModuleSpec(main.kind(), "p", Map.of("a", "1"), "h"));
+    var request = SwapRequest.of(module).withId("i");
+
+    assertThat(HEX.formatHex(Authorization.encodeSignedData(request, "g", 1000, new byte[0])))
+        .isEqualTo(PURPOSE + "026702690004" + "04026f0000" + "0606532f7002026102310268" + "d00f");
+  }
+
   /** The modules' hashes stand for the artifacts. */
   @Test
   void requestHasNoUnsignedField() {
-    assertThat(List.of(SwapRequest.class, ModuleSpec.class))
+    assertThat(List.of(SwapRequest.class, ModuleSpec.class, ModuleSpec.Component.class))
         .flatMap(type -> List.of(type.getRecordComponents()))
         .map(RecordComponent::getName)
         .as("a new field needs a new version in Authorization")
@@ -56,6 +66,6 @@ class SignedDataTest {
             "kind",
             "name",
             "parameters",
-            "artifactHash");
+            "artifactHash", "components", "name", "parameters", "artifactHash", "service");
   }
 }
