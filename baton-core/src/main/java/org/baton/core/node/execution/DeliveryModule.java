@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -49,9 +50,6 @@ import org.slf4j.Logger;
 /** Executes decided slots in order. It is the only module that changes the replicated state. */
 public final class DeliveryModule implements ProtocolModule, Group {
   private static final Logger LOG = PlainTextLogger.getLogger(DeliveryModule.class);
-
-  /** More held runs than this could occupy the memory that their predecessors wait for. */
-  private static final long MAX_HELD_BYTES_IN_SHORTAGE = 2 << 20;
 
   /** A block that no slot after {@code slotIndex} refers to. */
   private record ResolvedBlock(long slotIndex, BlockId id) {}
@@ -148,8 +146,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
   }
 
   @Override
-  public long countExcessHeldBytes() {
-    return Math.max(filter.countHeldBytes() - MAX_HELD_BYTES_IN_SHORTAGE, 0);
+  public long countHeldBytes() {
+    return filter.countHeldBytes();
   }
 
   /** Tells whether this node has entered the group, and has not executed its removal. */
@@ -248,16 +246,11 @@ public final class DeliveryModule implements ProtocolModule, Group {
     boolean startsEpoch = slot.index() == before.epochStart().slotIndex() + 1;
     List<SlotEvent> eventsBefore = startsEpoch ? establishEpoch(before) : List.of();
     List<ExecutedSlot.DeliveredRun> runs = orderRuns(slot.runs());
-    List<SlotEvent> eventsAfter =
-        slot.commands().isEmpty() ? List.of() : applyCommands(slot, before);
+    List<SlotEvent> eventsAfter = hasOnlyCredits(slot) ? List.of() : applyCommands(slot, before);
     GroupState state = finalState != null ? finalState : requireNonNull(current).state();
-    // Roles and swap approvals change often, and mean nothing after a restart. The first slot of an
-    // epoch shows a joiner when the state at its admission is durable.
-    boolean archivesState =
-        startsEpoch
-            || state.getEpoch() != before.state().getEpoch()
-            || state.deployment().awaitsStarts() != before.state().deployment().awaitsStarts()
-            || !state.deployment().history().equals(before.state().deployment().history());
+    boolean isChanged = !Objects.equals(state, before.state());
+    // The first slot of an epoch shows a joiner when the state at its admission is durable.
+    boolean archivesState = startsEpoch || (isChanged && needsArchiving(before.state(), state));
     ExecutedSlot executed =
         new ExecutedSlot(
             slot.index(),
@@ -268,7 +261,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
             slot.commands(),
             eventsAfter,
             archivesState);
-    stream.publish(new StreamRecord.Executed(executed, describeChange(before, state)));
+    stream.publish(
+        new StreamRecord.Executed(
+            executed, isChanged ? describeChange(before, state) : Optional.empty()));
     for (Command command : slot.commands()) {
       if (command instanceof Command.Barrier barrier
           && members.listMemberIds().contains(barrier.memberId())) {
@@ -285,10 +280,24 @@ public final class DeliveryModule implements ProtocolModule, Group {
     }
   }
 
-  private Optional<StreamRecord.StateChange> describeChange(Current before, GroupState state) {
-    if (state.equals(before.state())) {
-      return Optional.empty();
+  /** Such a slot changes no state. */
+  private static boolean hasOnlyCredits(Slot slot) {
+    for (Command command : slot.commands()) {
+      if (!(command instanceof Command.Credit)) {
+        return false;
+      }
     }
+    return true;
+  }
+
+  /** Roles and swap approvals change often, and mean nothing after a restart. */
+  private static boolean needsArchiving(GroupState before, GroupState after) {
+    return after.getEpoch() != before.getEpoch()
+        || after.deployment().awaitsStarts() != before.deployment().awaitsStarts()
+        || !after.deployment().history().equals(before.deployment().history());
+  }
+
+  private Optional<StreamRecord.StateChange> describeChange(Current before, GroupState state) {
     EpochStart start = requireNonNull(current).epochStart();
     if (start.slotIndex() == executedSlot) {
       return Optional.of(new StreamRecord.NextEpoch(start));
@@ -328,7 +337,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private List<ExecutedSlot.DeliveredRun> orderRuns(RunSequence sequence) {
     Cut cut = sequence.cut();
     if (cut.lastBlocks().isEmpty()) {
-      if (sequence.isMemoryLimited() && countExcessHeldBytes() > 0) {
+      if (sequence.isMemoryLimited()) {
+        // They may occupy the memory that their predecessors wait for.
         filter.dropHeldRuns();
       }
       return List.of();
