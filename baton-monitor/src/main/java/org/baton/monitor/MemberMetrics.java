@@ -140,7 +140,8 @@ final class MemberMetrics {
         "module_info",
         "The active modules.",
         status.modules().stream()
-            .flatMap(module -> module.listParts().stream()).distinct()
+            .flatMap(module -> module.listParts().stream())
+            .distinct()
             .map(
                 it ->
                     Labels.of(

@@ -3,7 +3,6 @@ package org.baton.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.BiConsumer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -153,7 +153,9 @@ final class OwnServiceTest {
 
           assertCompletes(cluster, module.withProvider("Echo", second));
           Scripts.awaitCondition(
-              cluster, () -> caller.requestCount > caller.replies.size() + 1, Duration.ofSeconds(2));
+              cluster,
+              () -> caller.requestCount > caller.replies.size() + 1,
+              Duration.ofSeconds(2));
           cluster.runFor(Duration.ofSeconds(1));
 
           assertHasEveryReply(caller);
@@ -167,11 +169,17 @@ final class OwnServiceTest {
         3,
         cluster -> {
           ModuleSpec caller = addCaller(cluster);
-          var otherEcho = new Service<>("Echo", OtherEcho.class, Echo.Results.class, Echo.Events.class);
+          var otherEcho =
+              new Service<>("Echo", OtherEcho.class, Echo.Results.class, Echo.Events.class);
           ModuleSpec other =
-              addJar(cluster, "other", ModuleServices.ofProvider(otherEcho), (_, _) -> STATELESS_MODULE);
+              addJar(
+                  cluster,
+                  "other",
+                  ModuleServices.ofProvider(otherEcho),
+                  (_, _) -> STATELESS_MODULE);
 
-          assertAborts(cluster, caller, "caller requires the service Echo, which no module provides");
+          assertAborts(
+              cluster, caller, "caller requires the service Echo, which no module provides");
           assertAborts(
               cluster,
               caller.withProvider("Echo", other),
@@ -179,7 +187,9 @@ final class OwnServiceTest {
                   + " and only other has [request echo(int)]");
           assertAborts(cluster, other, "other is a provider of Echo, not a main module");
           assertAborts(
-              cluster, caller.withInterceptor(other), "other is a provider of Echo, not an interceptor");
+              cluster,
+              caller.withInterceptor(other),
+              "other is a provider of Echo, not an interceptor");
           assertThat(latestCallers).isEmpty();
         });
   }
@@ -217,7 +227,9 @@ final class OwnServiceTest {
         (cluster, module) -> {
           List<Caller> callers = List.copyOf(latestCallers.values());
           ModuleSpec intercepted =
-              module.withInterceptor(addSuffixer(cluster, "a")).withInterceptor(addSuffixer(cluster, "b"));
+              module
+                  .withInterceptor(addSuffixer(cluster, "a"))
+                  .withInterceptor(addSuffixer(cluster, "b"));
 
           assertCompletes(cluster, intercepted);
           assertCompletes(cluster, intercepted.withoutComponent("a"));
@@ -226,7 +238,9 @@ final class OwnServiceTest {
 
           assertThat(callers).allSatisfy(OwnServiceTest::assertHasEveryReply);
           assertThat(callers)
-              .allSatisfy(it -> assertThat(it.events).containsExactly("first", "firstab", "firstb", "first"));
+              .allSatisfy(
+                  it ->
+                      assertThat(it.events).containsExactly("first", "firstab", "firstb", "first"));
         });
   }
 
@@ -246,7 +260,8 @@ final class OwnServiceTest {
                             offerCount.incrementAndGet();
                             next.offerBlock(block);
                           });
-          assertCompletes(cluster, sequencer.withInterceptor(addOrderInterceptor(cluster, countOffers)));
+          assertCompletes(
+              cluster, sequencer.withInterceptor(addOrderInterceptor(cluster, countOffers)));
           offerCount.set(0);
           cluster.runFor(Duration.ofSeconds(1));
           assertThat(offerCount).hasPositiveValue();
@@ -258,7 +273,8 @@ final class OwnServiceTest {
           assertThat(cluster.sumCounter("ordering_deadlines_missed")).isZero();
 
           ModuleSpec intruder =
-              addOrderInterceptor(cluster, it -> it.interceptRequests(Transport.SERVICE, next -> next));
+              addOrderInterceptor(
+                  cluster, it -> it.interceptRequests(Transport.SERVICE, next -> next));
           assertAborts(cluster, sequencer.withInterceptor(intruder), "cannot intercept Transport");
         });
   }
@@ -267,7 +283,8 @@ final class OwnServiceTest {
     Scripts.assertPasses(
         5,
         cluster -> {
-          ModuleSpec module = addCaller(cluster).withProvider("Echo", addProvider(cluster, "first"));
+          ModuleSpec module =
+              addCaller(cluster).withProvider("Echo", addProvider(cluster, "first"));
           assertCompletes(cluster, module);
           script.accept(cluster, module);
         });
@@ -284,7 +301,8 @@ final class OwnServiceTest {
         cluster,
         "caller",
         ModuleServices.ofMainModule(Echo.SERVICE),
-        (context, roster) -> latestCallers.compute(roster.getSelf(), (_, _) -> new Caller(context)));
+        (context, roster) ->
+            latestCallers.compute(roster.getSelf(), (_, _) -> new Caller(context)));
   }
 
   private ModuleSpec addProvider(Cluster cluster, String name) {

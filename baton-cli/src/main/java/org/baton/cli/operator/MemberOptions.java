@@ -9,7 +9,6 @@ import java.util.Optional;
 import org.baton.api.Baton;
 import org.baton.api.Compression;
 import org.baton.api.MemberConfig;
-import org.baton.api.ModuleSpec;
 import org.baton.cli.config.Units.DurationConverter;
 import org.baton.cli.config.Units.SizeConverter;
 import org.baton.cli.daemon.MemberDaemon;
@@ -252,7 +251,12 @@ final class MemberOptions {
     runForOption(
         "--modules",
         () ->
-            ModuleNames.createSpecs(ModuleNames.selectBuiltIns(moduleNames, Baton.listModules()), Map.of(), List.of(), List.of()).forEach(config::module));
+            ModuleNames.createSpecs(
+                    ModuleNames.selectBuiltIns(moduleNames, Baton.listModules()),
+                    Map.of(),
+                    List.of(),
+                    List.of())
+                .forEach(config::module));
     return config.seeds(seeds).build();
   }
 

@@ -45,7 +45,9 @@ final class ModuleNames {
   }
 
   static List<Candidate> toCandidates(List<ModuleDescription> builtIns) {
-    return builtIns.stream().map(it -> new Candidate(it, ModuleServices.ofMainModule(), "")).toList();
+    return builtIns.stream()
+        .map(it -> new Candidate(it, ModuleServices.ofMainModule(), ""))
+        .toList();
   }
 
   /**

@@ -1,6 +1,5 @@
 package org.baton.cli.operator;
 
-import org.baton.api.ModuleDescription;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.baton.api.Artifact;
+import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 import org.baton.cli.operator.ModuleNames.Candidate;
@@ -16,7 +16,6 @@ import org.baton.core.platform.ModuleLoader;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.AdminClient.UnavailableException;
 import org.baton.runtime.loader.JarModuleLoader;
-import org.baton.spi.ModuleServices;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -91,7 +90,8 @@ public final class SwapCommand extends ReplacementCommand {
     List<ModuleDescription> builtIns = client.listModules();
     if (builtInNames.isEmpty() && removedNames.isEmpty()) {
       throw new IllegalArgumentException(
-          "expected --jar FILE or a built-in module: " + ModuleNames.describe(ModuleNames.toCandidates(builtIns)));
+          "expected --jar FILE or a built-in module: "
+              + ModuleNames.describe(ModuleNames.toCandidates(builtIns)));
     }
     return ModuleNames.selectBuiltIns(builtInNames, builtIns);
   }

@@ -1,11 +1,11 @@
 package org.baton.runtime.loader;
 
-import java.util.stream.Stream;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 import org.baton.core.platform.ModuleLoader.Refused;
@@ -75,7 +75,13 @@ record Authorization(long expiryMillis, byte[] certificateChain, byte[] signatur
     return Stream.concat(
         Stream.of(toSignedModule(spec)),
         spec.components().stream()
-            .map(it -> new SignedModule(3, it.service() + "/" + it.name(), new TreeMap<>(it.parameters()), it.artifactHash())));
+            .map(
+                it ->
+                    new SignedModule(
+                        3,
+                        it.service() + "/" + it.name(),
+                        new TreeMap<>(it.parameters()),
+                        it.artifactHash())));
   }
 
   private static SignedModule toSignedModule(ModuleSpec spec) {

@@ -43,7 +43,8 @@ class SignedDataTest {
   @Test
   void everyFieldOfAComponentIsSigned() {
     ModuleSpec main = ModuleSpec.of(ModuleKind.TOTAL_ORDER, "o");
-    ModuleSpec module = main.withProvider("S", new ModuleSpec(main.kind(), "p", Map.of("a", "1"), "h"));
+    ModuleSpec module =
+        main.withProvider("S", new ModuleSpec(main.kind(), "p", Map.of("a", "1"), "h"));
     var request = SwapRequest.of(module).withId("i");
 
     assertThat(HEX.formatHex(Authorization.encodeSignedData(request, "g", 1000, new byte[0])))
@@ -66,6 +67,11 @@ class SignedDataTest {
             "kind",
             "name",
             "parameters",
-            "artifactHash", "components", "name", "parameters", "artifactHash", "service");
+            "artifactHash",
+            "components",
+            "name",
+            "parameters",
+            "artifactHash",
+            "service");
   }
 }

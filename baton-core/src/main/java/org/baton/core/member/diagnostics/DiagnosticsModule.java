@@ -213,7 +213,9 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
         findStall(health.map(GroupHealth::maxSendWaitNanos).orElse(0L)),
         deployment == null
             ? List.of()
-            : deployment.getAcceptedModules().stream().filter(it -> !it.listArtifactHashes().isEmpty()).toList(),
+            : deployment.getAcceptedModules().stream()
+                .filter(it -> !it.listArtifactHashes().isEmpty())
+                .toList(),
         health.map(GroupHealth::latency).orElse(GroupLatency.UNKNOWN));
   }
 
