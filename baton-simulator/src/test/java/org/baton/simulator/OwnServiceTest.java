@@ -334,7 +334,7 @@ final class OwnServiceTest {
         name,
         ModuleServices.ofInterceptor(Echo.SERVICE),
         (context, _) -> {
-          context.interceptRequests(Echo.SERVICE, next -> next::echo);
+          context.interceptRequests(Echo.SERVICE, next -> next);
           context.interceptNotifications(Echo.SERVICE, next -> text -> next.onServed(text + name));
           return STATELESS_MODULE;
         });
