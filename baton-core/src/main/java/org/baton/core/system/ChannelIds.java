@@ -32,6 +32,7 @@ public final class ChannelIds {
   public static final int SYNC_REPORTS = 42;
   public static final int DURABLE_POINTS = 43;
   public static final int RESPONSE_PROBES = 45;
+  public static final int SWAP_APPROVALS = 50;
 
   /** Shares its module with an order algorithm, whose own ids start at 1. */
   public static final int VOTE_LOG_ADAPTER = Short.MAX_VALUE;

@@ -212,13 +212,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   public void submit(Command command) {
     Peer proposer = getReplica().getExpectedProposer();
     if (addCommand(command) && !proposer.equals(self)) {
-      LogMessage message = new LogMessage.Submit(getReplica().getEpoch(), command, 1);
-      // Every node approves a swap, and the proposer has no link to most of them.
-      if (command instanceof Command.ApproveSwap) {
-        relayedChannel.send(proposer, message);
-      } else {
-        channel.send(proposer, message);
-      }
+      channel.send(proposer, new LogMessage.Submit(getReplica().getEpoch(), command, 1));
     }
   }
 

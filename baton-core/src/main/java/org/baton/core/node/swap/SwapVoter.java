@@ -1,5 +1,6 @@
 package org.baton.core.node.swap;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -33,17 +34,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's part in the pending swap: it runs the trial, and approves each phase for its prepared
- * voters, or aborts. The group commits when the last approval is ordered, so no coordinator exists
- * whose crash could leave a swap half done.
+ * voters, or aborts. The group commits when the last approval is ordered, so no crash can leave a swap
+ * half done.
  */
 final class SwapVoter {
   private static final long TRIAL_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long SWAP_TIMEOUT_NANOS = SECONDS.toNanos(20);
   private static final int MAX_NAMED_MEMBERS = 5;
-
-  /** Each approval changes the state of every member, so the voters of a node share one. */
-  private static final long PARTIAL_APPROVAL_INTERVAL_NANOS =
-      TimingConfig.DEFAULT.getStallTimeoutNanos();
 
   private final LocalMember local;
   private final Peer self;
@@ -53,7 +50,8 @@ final class SwapVoter {
   private final LoadedModules loaded;
   private final NodeMembers members;
   private final Leaves leaves;
-  private final Runnable onFailure;
+  private final Runnable onChange;
+  private final ApprovalCollector collector;
   private ApprovalWaiver waiver = new ApprovalWaiver();
   private String swapId = "";
   private long swapStartNanos;
@@ -71,7 +69,7 @@ final class SwapVoter {
       ServiceStack stack,
       ModuleFrames frames,
       LoadedModules loaded,
-      Runnable onFailure) {
+      Runnable onChange) {
     this.local = local;
     this.self = local.self();
     this.stack = stack;
@@ -80,7 +78,8 @@ final class SwapVoter {
     this.loaded = loaded;
     this.members = context.require(NodeMembers.SERVICE);
     this.leaves = context.require(Leaves.SERVICE);
-    this.onFailure = onFailure;
+    this.onChange = onChange;
+    this.collector = new ApprovalCollector(context, onChange);
   }
 
   /** Advances this node's work on {@code swap}, and returns the command to submit, or null. */
@@ -122,44 +121,45 @@ final class SwapVoter {
     if (refusal != null) {
       return new Command.AbortSwap(swapId, refusal);
     }
-    if (!(swap.isInTrial() ? trialPassed : prepared)) {
+    boolean hasPassed = swap.isInTrial() ? trialPassed : prepared;
+    List<Long> ownIds = hasPassed ? selectOwnApprovals(swap, voterIds, preparedIds) : List.of();
+    collector.updateSwap(swap, membership);
+    if (!roster.getLeader().equals(self)) {
+      collector.sendApproval(swap, ownIds, roster.getLeader());
       return null;
     }
-    Set<Long> approvedIds = new HashSet<>(selectOwnApprovals(swap, voterIds, preparedIds));
-    if (roster.getLeader().equals(self)) {
-      approvedIds.addAll(
+    collector.addApprovals(ownIds);
+    if (hasPassed) {
+      collector.addApprovals(
           waiver.selectWaivedIds(
-              swap, state, leaves.findRoutingRoster().orElse(roster), clock.getNanos()));
+              collector.withCollectedApprovals(swap),
+              state,
+              leaves.findRoutingRoster().orElse(roster),
+              clock.getNanos()));
     }
-    return approvedIds.isEmpty() ? null : createApproval(swap, membership, approvedIds);
+    return collector.findDueCommand(swap, membership);
   }
 
-  private Set<Long> selectOwnApprovals(
+  /** The voters of a node share one approval, unless some of them are slow. */
+  private List<Long> selectOwnApprovals(
       PendingSwap swap, List<Long> voterIds, Set<Long> preparedIds) {
-    Set<Long> missingIds = new HashSet<>(voterIds);
-    swap.approvals().forEach(missingIds::remove);
+    List<Long> missingIds = new ArrayList<>(voterIds);
+    missingIds.removeAll(new HashSet<>(swap.approvals()));
     boolean isPartial = missingIds.retainAll(preparedIds);
     if (missingIds.isEmpty()
         || (isPartial
-            && clock.getNanos() - partialApprovalNanos < PARTIAL_APPROVAL_INTERVAL_NANOS)) {
-      return Set.of();
+            && clock.getNanos() - partialApprovalNanos
+                < ApprovalCollector.PARTIAL_INTERVAL_NANOS)) {
+      return List.of();
     }
     partialApprovalNanos = clock.getNanos();
     return missingIds;
   }
 
-  private Command createApproval(PendingSwap swap, Membership membership, Set<Long> approvedIds) {
-    List<Peer> voters = membership.voters();
-    int[] ranks =
-        IntStream.range(0, voters.size())
-            .filter(rank -> approvedIds.contains(voters.get(rank).id()))
-            .toArray();
-    return new Command.ApproveSwap(swapId, swap.trialId(), membership.epoch(), RankSet.of(ranks));
-  }
-
   /** Ends all work on the current swap. */
   void reset() {
     closeTrial();
+    collector.reset();
     swapId = "";
     waiver = new ApprovalWaiver();
     trialPassed = false;
@@ -244,7 +244,7 @@ final class SwapVoter {
 
   private void onTrialFailed(String reason) {
     refuse(reason);
-    onFailure.run();
+    onChange.run();
   }
 
   private void refuse(String reason) {
