@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -43,6 +44,24 @@ final class SwapTest {
           assertThat(cluster.sumCounter("recoveries_opened")).isZero();
           assertThat(cluster.sumCounter("runs_resent")).isZero();
           assertThat(cluster.sumCounter("slots_relayed")).isPositive();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(ModuleKind.class)
+  void healthyGroupOrdersNoPartialApproval(ModuleKind kind) {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(24).withHostCount(6),
+        cluster -> {
+          ModuleSpec module = ModuleCatalog.listBuiltIn(kind, 24).getLast();
+          SimulatedMember member = cluster.getMembers().getLast();
+          var outcome = member.swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module)));
+          while (!outcome.isDone()) {
+            assertThat(member.getStatus().counters()).containsEntry("swap_approvals", 0L);
+            cluster.runEvents(1, Duration.ofSeconds(1));
+          }
+          assertThat(cluster.await(outcome).state()).isEqualTo(SwapRecord.State.COMPLETED);
         });
   }
 
