@@ -1,16 +1,15 @@
 package org.baton.core.node.swap;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.core.service.Leaves;
@@ -22,10 +21,8 @@ import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.PendingSwap;
-import org.baton.core.state.RankSet;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.ModuleFrames;
-import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.Roster;
@@ -34,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's part in the pending swap: it runs the trial, and approves each phase for its prepared
- * voters, or aborts. The group commits when the last approval is ordered, so no crash can leave a swap
- * half done.
+ * voters, or aborts. The group commits when the last approval is ordered, so no crash can leave a
+ * swap half done.
  */
 final class SwapVoter {
   private static final long TRIAL_TIMEOUT_NANOS = SECONDS.toNanos(3);
