@@ -116,8 +116,12 @@ public final class MessageTracer {
       return false;
     }
     synchronized (this) {
-      return samples.stream()
-          .anyMatch(it -> it.sequence >= firstSequence && it.sequence <= lastSequence);
+      for (Sample sample : samples) {
+        if (sample.sequence >= firstSequence) {
+          return sample.sequence <= lastSequence;
+        }
+      }
+      return false;
     }
   }
 

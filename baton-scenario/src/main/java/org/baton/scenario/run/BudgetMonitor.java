@@ -24,10 +24,14 @@ import org.jspecify.annotations.Nullable;
 final class BudgetMonitor {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(2);
 
+  /** The counters of 400 processes take a large part of this time to read. */
+  private static final Duration END_MARGIN = Duration.ofSeconds(1);
+
   private final Group group;
   private final int membersPerHost;
   private final Map<MemberProcess, Report.Stages> startReports = new HashMap<>();
   private @Nullable MachineCounters startCounters;
+  private @Nullable MachineCounters endCounters;
 
   BudgetMonitor(Group group, int membersPerHost) {
     this.group = group;
@@ -40,13 +44,29 @@ final class BudgetMonitor {
     startCounters = CpuTimes.isAvailable() ? readCounters() : null;
   }
 
+  /** Called while the load runs, because the counters of its threads end with them. */
+  synchronized void markEnd() throws IOException {
+    endCounters = CpuTimes.isAvailable() ? readCounters() : null;
+  }
+
+  /** Marks both ends in a scenario whose load starts at {@code startNanos}. */
+  void markScenario(long startNanos, Duration duration) throws IOException, InterruptedException {
+    Duration end = duration.minus(END_MARGIN);
+    if (end.compareTo(RunRecord.WARM_UP) > 0) {
+      Tasks.sleepUntil(startNanos + RunRecord.WARM_UP.toNanos());
+      markStart();
+    }
+    Tasks.sleepUntil(startNanos + end.toNanos());
+    markEnd();
+  }
+
   /** Returns null on a system without {@code /proc}. */
   synchronized RunRecord.@Nullable Budget measureSinceStart()
       throws IOException, InterruptedException {
     if (startCounters == null) {
       return null;
     }
-    MachineUsage usage = MachineUsage.compute(startCounters, readCounters());
+    MachineUsage usage = MachineUsage.compute(startCounters, endCounters == null ? readCounters() : endCounters);
     Map<MemberProcess, Report.Stages> endReports = pollStages();
     List<RunRecord.HostStage> hostStages = new ArrayList<>();
     for (Stage stage : Stage.values()) {

@@ -226,15 +226,10 @@ final class GroupRun {
                       display,
                       () -> System.nanoTime() + offsetNanos)
                   .runBenchmark();
+          budgetMonitor.markEnd();
         } else {
           tasks.startTask(() -> monitor.displayProgress(startNanos, Long.MAX_VALUE));
-          if (scenario.duration().compareTo(RunRecord.WARM_UP) > 0) {
-            tasks.startTask(
-                () -> {
-                  Tasks.sleepUntil(startNanos + RunRecord.WARM_UP.toNanos());
-                  budgetMonitor.markStart();
-                });
-          }
+          tasks.startTask(() -> budgetMonitor.markScenario(startNanos, scenario.duration()));
           timeline.runEvents(events);
         }
       } finally {

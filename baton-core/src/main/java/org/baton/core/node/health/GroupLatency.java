@@ -20,6 +20,8 @@ public record GroupLatency(List<StageLatency> stages, List<HostLatency> hosts, L
       Stage stage, double medianMillis, double worstMillis, String worstHost) {}
 
   /**
+   * The figures of one node.
+   *
    * @param roundTripMillis of the coordinator's last heartbeat, or 0 if unknown
    * @param responseMillis see {@link org.baton.core.service.ResponseTimes}; 0 if unknown
    */
