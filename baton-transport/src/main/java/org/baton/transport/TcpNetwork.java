@@ -200,6 +200,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
   }
 
   /** Writes the frames that were sent since the last flush, control frames first. */
+  @Override
   public void flush() {
     getLinks().flushLinks();
   }

@@ -120,6 +120,7 @@ final class Delegation {
       return;
     }
     current.node().flushFrames();
+    current.node().recordTurn(local.platform().nanoTime() - startNanos);
     if (current.follower().isPresent()) {
       current.follower().get().consumeOwnRecords(records, log.getWriter().getState(), startNanos);
     } else {

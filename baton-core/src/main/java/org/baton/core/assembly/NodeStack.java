@@ -68,6 +68,7 @@ public final class NodeStack {
   private final DeliveryModule delivery;
   private final SkipModule snapshots;
   private final OutboxModule outbox;
+  private final RelayModule relay;
   private final HealthModule health;
   private final FailoverModule failover;
   private final ViewModule views;
@@ -123,7 +124,7 @@ public final class NodeStack {
         stack.install(
             FixedModule.REPLACEMENT,
             context -> new ReplacementModule(context, local, services, frames));
-    stack.install(FixedModule.RELAY, context -> new RelayModule(context, local));
+    relay = stack.install(FixedModule.RELAY, context -> new RelayModule(context, local));
     stack.install(FixedModule.ENDORSER, context -> new EndorserModule(context, local));
     snapshots =
         stack.install(
@@ -212,6 +213,11 @@ public final class NodeStack {
   /** Sends the frames of the turns that are committed. */
   public void flushFrames() {
     network.flush();
+  }
+
+  /** See {@link RelayModule#recordTurn}. */
+  void recordTurn(long elapsedNanos) {
+    relay.recordTurn(elapsedNanos);
   }
 
   /** See {@link FailoverModule#isResignationDue}. */

@@ -31,6 +31,9 @@ public interface Network {
    */
   void send(Peer destination, Priority priority, byte[] header, @Nullable ByteBuf body);
 
+  /** Writes the queued frames now, and not when the protocol thread next waits. */
+  default void flush() {}
+
   /**
    * Names the peers to which connections should stay open even without frames. Each of them should
    * name this member too. This member is ignored in {@code peers}.

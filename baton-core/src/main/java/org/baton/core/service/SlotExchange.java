@@ -42,8 +42,12 @@ public interface SlotExchange {
 
   /** The notifications. */
   interface Events {
-    /** This member is the proposer, and has something to propose. It expects a {@link #propose}. */
-    default void onProposable() {}
+    /**
+     * This member is the proposer, and has something to propose. It expects a {@link #propose}.
+     *
+     * @param isUrgent false if the slot would only have periodic commands
+     */
+    default void onProposable(boolean isUrgent) {}
 
     /**
      * This member proposed a slot, in which case it is the {@code source}, or was first sent it.
@@ -52,6 +56,9 @@ public interface SlotExchange {
 
     /** This member voted, or received votes that were new to it. */
     default void onVotes() {}
+
+    /** This member voted for the slots up to {@code slotIndex}. Precedes {@link #onVotes}. */
+    default void onOwnVote(long slotIndex) {}
 
     default void onDecided(long slotIndex) {}
 

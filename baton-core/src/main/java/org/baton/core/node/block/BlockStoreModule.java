@@ -1,5 +1,6 @@
 package org.baton.core.node.block;
 
+import org.baton.core.timing.OrderingLatency;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -85,6 +86,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final CodecWorkers workers;
   private final CompressionPolicy runCompression;
   private final PackingQueue outgoingRuns;
+  private final OrderingLatency orderingLatency = new OrderingLatency();
   private final LaneAnnouncer announcer;
   private final BlockRepair repair;
   private final RepairTail tail;
@@ -137,7 +139,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
             ChannelIds.BLOCK_ANNOUNCEMENTS,
             Cut.class,
             (source, cut) -> demand(cut, source.id()));
-    this.announcer = new LaneAnnouncer(context, self.id(), announcements, writer.getPacer());
+    this.announcer = new LaneAnnouncer(context, self.id(), announcements, orderingLatency);
     this.repair = new BlockRepair(context, this::onRepairRequest, this::pollFrameInTransit);
     this.tail =
         new RepairTail(
@@ -279,7 +281,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       Lane lane = requireNonNull(lanes.get(last.writerId()));
       if (last.writerId() == self.id() && last.sequence() > lane.getOrderedPosition()) {
         long writtenNanos = requireNonNull(lane.find(last.sequence())).storedNanos;
-        writer.getPacer().recordLatency(clock.getNanos() - writtenNanos);
+        orderingLatency.recordSample(clock.getNanos() - writtenNanos);
         announcer.recordOrdered(last.sequence());
         unorderedOwnBytes -= countSharedBytes(lane.getOrderedPosition(), last);
       }

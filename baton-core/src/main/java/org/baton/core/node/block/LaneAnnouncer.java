@@ -2,7 +2,7 @@ package org.baton.core.node.block;
 
 import java.util.List;
 import org.baton.api.Peer;
-import org.baton.core.system.BatchPacer;
+import org.baton.core.timing.OrderingLatency;
 import org.baton.core.timing.Backoff;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
@@ -21,17 +21,17 @@ final class LaneAnnouncer {
 
   private final long selfId;
   private final Channel<Cut> channel;
-  private final BatchPacer pacer;
+  private final OrderingLatency latency;
   private final Timer timer;
 
   private List<Peer> coordinators = List.of();
   private long writtenPosition;
   private int attemptCount;
 
-  LaneAnnouncer(ModuleContext context, long selfId, Channel<Cut> channel, BatchPacer pacer) {
+  LaneAnnouncer(ModuleContext context, long selfId, Channel<Cut> channel, OrderingLatency latency) {
     this.selfId = selfId;
     this.channel = channel;
-    this.pacer = pacer;
+    this.latency = latency;
     this.timer = new Timer(context, this::announceLane);
   }
 
@@ -61,7 +61,7 @@ final class LaneAnnouncer {
 
   private long getTimeoutNanos() {
     return Backoff.computeDelayNanos(
-        MIN_TIMEOUT_NANOS + 2 * pacer.getLatencyNanos(),
+        MIN_TIMEOUT_NANOS + 2 * latency.getNanos(),
         TimingConfig.DEFAULT.getStallTimeoutNanos(),
         attemptCount);
   }

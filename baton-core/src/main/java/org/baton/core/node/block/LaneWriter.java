@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import org.baton.core.block.Block;
 import org.baton.core.block.CompressionPolicy;
 import org.baton.core.block.PackedBlock;
-import org.baton.core.system.BatchPacer;
+import org.baton.core.timing.BatchInterval;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
@@ -30,11 +30,14 @@ final class LaneWriter {
   private final CompressionPolicy compression;
   private final Counters.Counter uncompressedBytes;
   private final Counters.Counter writtenBytes;
-  private final BatchPacer pacer = new BatchPacer();
+  private final BatchInterval interval;
   private final List<Block> pendingRuns = new ArrayList<>();
   private final PackingQueue waitingBlocks;
   private int pendingBytes;
   private long writtenPosition;
+  private long lastAppendNanos = Long.MIN_VALUE / 2;
+  private long lastBlockNanos;
+  private long meanGapNanos;
   private boolean open;
 
   /** {@code output} retains each block, or returns false if the block must wait. */
@@ -48,15 +51,13 @@ final class LaneWriter {
     this.clock = context.require(Clock.SERVICE);
     this.timer = new Timer(context, this::writePendingRuns);
     this.output = output;
+    this.interval = local.batchInterval();
     this.waitingBlocks = new PackingQueue(context, workers, this::writeWaitingBlocks);
     this.compression = new CompressionPolicy(local.config().compression(), allocator);
     this.uncompressedBytes = local.counters().register("block_bytes_uncompressed");
     this.writtenBytes = local.counters().register("block_bytes_written");
   }
 
-  BatchPacer getPacer() {
-    return pacer;
-  }
 
   long getWrittenPosition() {
     return writtenPosition;
@@ -102,12 +103,25 @@ final class LaneWriter {
     pendingBytes += run.getByteCount();
     if (open && pendingBytes >= TARGET_BLOCK_BYTES) {
       writePendingRuns();
-    } else if (open && run.getId().writerId() == selfId) {
-      // The outbox has paced this run already.
-      timer.schedule(0);
     } else if (open) {
-      timer.scheduleIfIdle(pacer.getDelayNanos(clock.getNanos()));
+      scheduleBlock();
     }
+  }
+
+  /**
+   * Each outbox sends one batch per slot, all at about the same time. A lane with one source thus
+   * needs no delay, and a lane with several waits for the others, because every node pays for each
+   * block.
+   */
+  private void scheduleBlock() {
+    long nowNanos = clock.getNanos();
+    long intervalNanos = interval.getNanos();
+    meanGapNanos += (Math.min(nowNanos - lastAppendNanos, 2 * intervalNanos) - meanGapNanos) / 8;
+    lastAppendNanos = nowNanos;
+    timer.scheduleIfIdle(
+        2 * meanGapNanos >= intervalNanos
+            ? 0
+            : Math.max(intervalNanos / 3, lastBlockNanos + 3 * intervalNanos / 4 - nowNanos));
   }
 
   /** Offers the blocks to the output that it has refused. */
@@ -135,7 +149,7 @@ final class LaneWriter {
 
   private void writePendingRuns() {
     if (!pendingRuns.isEmpty()) {
-      pacer.recordBatch(clock.getNanos());
+      lastBlockNanos = clock.getNanos();
       packBlock(pendingBytes, takePendingRuns());
     }
   }

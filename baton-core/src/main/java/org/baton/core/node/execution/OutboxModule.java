@@ -1,5 +1,7 @@
 package org.baton.core.node.execution;
 
+import org.baton.core.service.SlotExchange;
+import org.baton.core.timing.BatchInterval;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -25,7 +27,7 @@ import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
-import org.baton.core.system.BatchPacer;
+import org.baton.core.timing.OrderingLatency;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.Backoff;
@@ -98,10 +100,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final Timer timer;
   private final Timer pollTimer;
   private final Backoff pollBackoff = new Backoff(TimingConfig.DEFAULT.getTickIntervalNanos());
-  private final long batchIntervalNanos;
+  private final BatchInterval interval;
   private final Counters.Counter resentRuns;
-  private final BatchPacer pacer = new BatchPacer();
-  private final ResendTimeout timeout = new ResendTimeout(pacer);
+  private final OrderingLatency latency = new OrderingLatency();
+  private final ResendTimeout timeout = new ResendTimeout(latency);
   private final ArrayDeque<SealedRun> unsentRuns = new ArrayDeque<>();
   private final ArrayDeque<SentBatch> unorderedBatches = new ArrayDeque<>();
 
@@ -114,13 +116,15 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private int consecutiveBypassCount;
   private int resendCount;
   private long lastSlotNanos;
+  private long lastBatchNanos = Long.MIN_VALUE / 2;
+  private long lastFlushedSlot;
 
   public OutboxModule(ModuleContext context, LocalMember local, SendPort ownSends) {
     this.self = local.self();
     this.ownSends = ownSends;
     this.platform = local.platform();
     this.events = context.getNotifier(Outbox.SERVICE);
-    this.batchIntervalNanos = local.config().batchInterval().toNanos();
+    this.interval = local.batchInterval();
     this.clock = context.require(Clock.SERVICE);
     this.wallClock = context.require(WallClock.SERVICE);
     this.multicast = context.require(ReliableMulticast.SERVICE);
@@ -133,6 +137,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     this.resentRuns = local.counters().register("runs_resent");
     context.subscribe(Group.SERVICE, this);
     context.subscribe(Leaves.SERVICE, (_, newLeaves) -> resendAroundLeaves(newLeaves));
+    context.subscribe(SlotExchange.SERVICE, new SlotEvents());
     context.provide(Outbox.SERVICE, this);
   }
 
@@ -158,9 +163,12 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     scheduleSend();
   }
 
-  /** Sends what the members have queued, as soon as the next batch is due. */
+  /**
+   * Sends what the members have queued, at once if this node is idle. A busy one sends a batch with
+   * each vote, when its followers have just run, so the timer expires only if a slot is late.
+   */
   public void scheduleSend() {
-    timer.scheduleIfIdle(pacer.getDelayNanos(clock.getNanos()));
+    timer.scheduleIfIdle(lastBatchNanos + 3 * interval.getNanos() / 2 - clock.getNanos());
   }
 
   /** Repeats the batches that were lost with a connection to {@code writer}. */
@@ -218,10 +226,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
         resend(writer -> writer != null && writer.id() == takeover.nodeId());
       }
     }
-    if (batchIntervalNanos > 0 && timer.isScheduled()) {
-      // This thread is awake anyway, and the batch can still make the next slot.
-      timer.schedule(0);
-    }
+    flushForSlot(slot.getSlotIndex());
     boolean isOverdue = timeout.recordSlot(describeOldestBatch(), clock.getNanos());
     SentBatch oldest = unorderedBatches.peek();
     if (oldest == null) {
@@ -234,6 +239,15 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
         && (isOvertaken(oldest) || !pollInTransit(oldest, getPingTimeoutNanos()))) {
       resendOverdueBatches(oldest, false);
     }
+  }
+
+  /** A slot may be decided without this node's vote. */
+  private void flushForSlot(long slotIndex) {
+    if (slotIndex > lastFlushedSlot && timer.isScheduled()) {
+      timer.cancel();
+      sendRuns();
+    }
+    lastFlushedSlot = Math.max(lastFlushedSlot, slotIndex);
   }
 
   /** A log that is stalled, or short of memory, says nothing about this node. */
@@ -253,7 +267,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     }
     if (last != null) {
       long latencyNanos = clock.getNanos() - last.sentNanos;
-      pacer.recordLatency(latencyNanos);
+      latency.recordSample(latencyNanos);
       timeout.recordOrdered(last.sequence, latencyNanos);
       if (last.sequence >= lastBypassedSequence) {
         consecutiveBypassCount =
@@ -365,7 +379,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     }
     if (ownRun != null) {
       // Polling again later costs one wake-up. An empty poll now would cost two.
-      timer.schedule(Math.max(pacer.getDelayNanos(clock.getNanos()), 2 * batchIntervalNanos));
+      scheduleSend();
     }
   }
 
@@ -391,7 +405,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       var batch = new RunBatch(runs, wallClock.getEpochMicros());
       unorderedBatches.add(new SentBatch(batch, ++lastSequence, clock.getNanos()));
       timeout.recordSent(lastSequence);
-      pacer.recordBatch(clock.getNanos());
+      lastBatchNanos = clock.getNanos();
       multicast.multicast(batch);
     }
   }
@@ -445,5 +459,15 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     sent.lastSentNanos = clock.getNanos();
     resentRuns.add(sent.batch.getRuns().size());
     route.accept(sent.batch);
+  }
+
+  private final class SlotEvents implements SlotExchange.Events {
+    @Override
+    public void onSlot(long slotIndex, Peer source, boolean isRelayRequested) {}
+
+    @Override
+    public void onOwnVote(long slotIndex) {
+      flushForSlot(slotIndex);
+    }
   }
 }

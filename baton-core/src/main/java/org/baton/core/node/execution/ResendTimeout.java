@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import org.baton.core.system.BatchPacer;
+import org.baton.core.timing.OrderingLatency;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ final class ResendTimeout {
 
   record OldestRun(long lastSequence, long sentNanos) {}
 
-  private final BatchPacer pacer;
+  private final OrderingLatency latency;
   private long minNanos;
   private long lastExecutionNanos;
   private long waitedNanos;
@@ -33,9 +33,8 @@ final class ResendTimeout {
   private long lastResentSequence;
   private int backoffShift;
 
-  /** {@code pacer} supplies the smoothed latency. */
-  ResendTimeout(BatchPacer pacer) {
-    this.pacer = pacer;
+  ResendTimeout(OrderingLatency latency) {
+    this.latency = latency;
   }
 
   void setMemberCount(int memberCount) {
@@ -70,13 +69,13 @@ final class ResendTimeout {
     long maxNanos =
         precedesOutage(oldest.lastSequence())
             ? MAX_NANOS
-            : Math.max(MAX_NANOS, pacer.getLatencyNanos());
+            : Math.max(MAX_NANOS, latency.getNanos());
     return waitedNanos > Math.min(getBaseNanos() << backoffShift, maxNanos);
   }
 
   /** Returns the timeout without its backoff. */
   long getBaseNanos() {
-    return Math.max(minNanos, LATENCY_FACTOR * Math.max(pacer.getLatencyNanos(), lastLatencyNanos));
+    return Math.max(minNanos, LATENCY_FACTOR * Math.max(latency.getNanos(), lastLatencyNanos));
   }
 
   /** Tells whether a run may have been lost in an outage, whichever its writer. */

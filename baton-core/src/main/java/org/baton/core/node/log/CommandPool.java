@@ -59,6 +59,16 @@ final class CommandPool {
     return entries.isEmpty();
   }
 
+  /** Tells whether this pool has commands, but only those that the leader issues periodically. */
+  boolean isPeriodic() {
+    for (Command command : entries.keySet()) {
+      if (!(command instanceof Command.Credit || command instanceof Command.Checkpoint)) {
+        return false;
+      }
+    }
+    return !entries.isEmpty();
+  }
+
   List<Command> toList() {
     removeExpired();
     return List.copyOf(entries.keySet());

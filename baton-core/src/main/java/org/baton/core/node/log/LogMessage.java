@@ -11,8 +11,12 @@ sealed interface LogMessage {
   /** The epoch in which the receiver must be to handle the message. */
   long getEpoch();
 
-  /** A slot on its way from the proposer, which may ask the receiver to forward it to its group. */
-  record Push(Slot slot, Position decision, boolean isRelayRequested) implements LogMessage {
+  /**
+   * A slot on its way from the proposer, which may ask the receiver to forward it to its group.
+   *
+   * @param intervalNanos the proposer's {@link org.baton.core.timing.BatchInterval}
+   */
+  record Push(Slot slot, Position decision, boolean isRelayRequested, long intervalNanos) implements LogMessage {
     @Override
     public long getEpoch() {
       return slot.round().epoch();

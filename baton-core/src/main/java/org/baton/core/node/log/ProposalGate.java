@@ -24,6 +24,7 @@ final class ProposalGate {
   private @Nullable Round proposingRound;
 
   private boolean wasProposable;
+  private boolean wasUrgent;
 
   ProposalGate(
       CommandPool commands,
@@ -54,10 +55,12 @@ final class ProposalGate {
       logEvents.onProposingRound(Optional.ofNullable(round));
     }
     boolean isProposable = canPropose(replica);
-    if (isProposable && !wasProposable) {
-      exchangeEvents.onProposable();
+    boolean isUrgent = isProposable && (!runs.isEmpty() || !commands.isPeriodic());
+    if (isProposable && (!wasProposable || (isUrgent && !wasUrgent))) {
+      exchangeEvents.onProposable(isUrgent);
     }
     wasProposable = isProposable;
+    wasUrgent = isUrgent;
   }
 
   /** An epoch needs a first slot even without traffic, because that slot announces its view. */

@@ -1,5 +1,6 @@
 package org.baton.core.node.log;
 
+import org.baton.core.timing.BatchInterval;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.LongObjectHashMap;
@@ -60,6 +61,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   private final LogRepair repair;
   private final SlotReceiver receiver;
   private final TurnBudget budget;
+  private final BatchInterval interval;
   private final Timer holdTimer;
   private final ArrayDeque<Deferred> futureMessages = new ArrayDeque<>();
   private final LongObjectHashMap<Long> sentDecisions = new LongObjectHashMap<>();
@@ -87,6 +89,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
             exchangeEvents, this::getReplica, election, repair, repair::expectDecision);
     this.members = context.require(NodeMembers.SERVICE);
     this.budget = local.turnBudget();
+    this.interval = local.batchInterval();
     this.holdTimer = new Timer(context, this::onBlocksHeld);
     context.subscribe(NodeMembers.SERVICE, new MemberEvents());
     context.subscribe(Lanes.SERVICE, this::onBlocksHeld);
@@ -113,7 +116,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
       for (Peer destination : destinations) {
         sentDecisions.put(destination.id(), decidedIndex);
       }
-      channel.send(destinations, new LogMessage.Push(slot, log.getDecided(), isRelayRequested));
+      channel.send(destinations, new LogMessage.Push(slot, log.getDecided(), isRelayRequested, interval.getNanos()));
     }
   }
 
@@ -350,7 +353,10 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
       return;
     }
     switch (message) {
-      case LogMessage.Push push -> receiver.onPush(source, push);
+      case LogMessage.Push push -> {
+        interval.setNanos(push.intervalNanos());
+        receiver.onPush(source, push);
+      }
       case LogMessage.Chain chain -> {
         receiver.onChain(source, chain);
         requestAdoptedBlocks(source);
@@ -531,6 +537,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     public void onVotes(boolean includesOwnVote) {
       if (includesOwnVote) {
         election.reportVote();
+        exchangeEvents.onOwnVote(getVote(self));
       }
       exchangeEvents.onVotes();
     }

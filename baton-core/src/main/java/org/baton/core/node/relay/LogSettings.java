@@ -12,37 +12,27 @@ import org.baton.spi.Roster;
  * The pace and the routes of the log. An operator sets them as parameters of the order module, so
  * that a swap changes them on all members at one slot.
  *
- * @param window the number of undecided slots
- * @param intervalNanos the shortest time between slots
+ * @param minIntervalNanos the shortest time between slots, however little they cost
  * @param groupSize the number of members per relay
  * @param minRelayTimeoutNanos see {@link RelayTimeout}
  */
-public record LogSettings(
-    int window, long intervalNanos, int groupSize, long minRelayTimeoutNanos) {
-  /**
-   * With one slot at a time, each carries its predecessor's decision, which relieves the proposer.
-   */
-  private static final int MIN_MEMBERS_FOR_SINGLE_SLOT = 36;
-
+public record LogSettings(long minIntervalNanos, int groupSize, long minRelayTimeoutNanos) {
   /** Throws {@link IllegalArgumentException} for an invalid value. */
-  public static LogSettings read(Parameters parameters, Roster roster) {
-    int memberCount = roster.getMembers().size();
-    // Every slot costs a wake-up of each member of each node.
-    int weight = Math.max(roster.getTotalWeight(), memberCount);
-    int defaultIntervalMicros = Math.min(100 * weight, 3000 + 8 * weight);
+  public static LogSettings read(Parameters parameters) {
+    // Specifications from 0.3.0 may have this parameter, which has no effect.
+    parameters.getInt("window", 1, 1, 16);
     return new LogSettings(
-        parameters.getInt("window", memberCount < MIN_MEMBERS_FOR_SINGLE_SLOT ? 2 : 1, 1, 16),
-        MICROSECONDS.toNanos(parameters.getInt("interval_us", defaultIntervalMicros, 0, 100_000)),
+        MICROSECONDS.toNanos(parameters.getInt("interval_us", 0, 0, 100_000)),
         parameters.getInt("group_size", RelayGroups.DEFAULT_GROUP_SIZE, 2, 64),
         MILLISECONDS.toNanos(parameters.getInt("relay_timeout_ms", 20, 1, 1000)));
   }
 
   /** A module of SPI 1 may give the same names its own ranges. */
-  static LogSettings readOrDefault(ModuleSpec orderModule, Roster roster) {
+  static LogSettings readOrDefault(ModuleSpec orderModule) {
     try {
-      return read(new Parameters(orderModule.parameters()), roster);
+      return read(new Parameters(orderModule.parameters()));
     } catch (IllegalArgumentException _) {
-      return read(new Parameters(Map.of()), roster);
+      return read(new Parameters(Map.of()));
     }
   }
 }

@@ -1,5 +1,9 @@
 package org.baton.core.node.relay;
 
+import org.baton.spi.service.Clock;
+import org.baton.core.slot.Position;
+import org.baton.core.service.NodeRequest;
+import org.baton.core.service.NodeMembers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -43,6 +47,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   private final Links links;
   private final Channel<RelayMessage> channel;
   private final RelayTimeout timeout;
+  private final SlotCost cost = new SlotCost();
   private final ProposalPacer pacer;
   private final VoteReporter voteReporter;
   private final DecisionSender decisionSender;
@@ -65,8 +70,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     this.links = context.require(Links.SERVICE);
     this.channel = new Channel<>(context, ChannelIds.RELAY, RelayMessage.class, this::onMessage);
     this.timeout = new RelayTimeout(context, local.config().batchInterval());
-    this.pacer =
-        new ProposalPacer(context, local.config().batchInterval(), local.platform().getCrowding());
+    this.pacer = new ProposalPacer(context, local, cost);
     this.voteReporter = new VoteReporter(context, self);
     this.decisionSender = new DecisionSender(context);
     this.progressReporter = new ProgressReporter(context, channel, voteReporter, timeout);
@@ -81,10 +85,15 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     context.subscribe(Lanes.SERVICE, progressReporter::scheduleReport);
   }
 
+  /** Called after each turn, once its frames are sent. */
+  public void recordTurn(long elapsedNanos) {
+    cost.recordTurn(elapsedNanos);
+  }
+
   @Override
   public void onState(GroupState state, Roster newRoster) {
     ModuleSpec orderModule = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER).spec();
-    LogSettings newSettings = LogSettings.readOrDefault(orderModule, newRoster);
+    LogSettings newSettings = LogSettings.readOrDefault(orderModule);
     if (newRoster == roster && newSettings.equals(settings)) {
       return;
     }
@@ -105,8 +114,8 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   }
 
   @Override
-  public void onProposable() {
-    pacer.onProposable();
+  public void onProposable(boolean isUrgent) {
+    pacer.onProposable(isUrgent);
   }
 
   @Override
@@ -115,6 +124,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     if (source.equals(self)) {
       proposer = self;
       lastProposedIndex = slotIndex;
+      cost.recordProposal();
       log.sendSlot(slotIndex, getGroups().getDirectMembers(), false);
       log.sendSlot(slotIndex, getGroups().getRelays(), true);
       trackSentSlot(slotIndex, getGroups().getProposerChildren(), getGroups().getRelays());
@@ -128,6 +138,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
 
   @Override
   public void onVotes() {
+    cost.markSlotTurn();
     voteReporter.onVotes();
   }
 
@@ -173,6 +184,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   private void updateGroups(Roster routingRoster) {
     List<Peer> formerRelays = new ArrayList<>(groups == null ? List.of() : groups.getRelays());
     groups = new RelayGroups(routingRoster, requireNonNull(settings).groupSize());
+    cost.setChildCount(groups.getProposerChildren().size());
     links.keepConnected(Links.Purpose.SLOTS, groups.listStandbyPeers());
     List<Peer> newRelays = new ArrayList<>(groups.getRelays());
     newRelays.removeAll(formerRelays);

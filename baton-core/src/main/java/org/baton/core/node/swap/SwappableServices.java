@@ -103,7 +103,7 @@ public final class SwappableServices {
     ProtocolModule module = factory.create(adaptingContext, roster, parameters);
     if (!adaptingContext.hasAdapter()) {
       // Validates the log's parameters, and marks them as read.
-      LogSettings.read(parameters, roster);
+      LogSettings.read(parameters);
     }
     return module;
   }

@@ -76,6 +76,7 @@ public final class NodeNetwork implements Network {
     return network.getAllocator();
   }
 
+  @Override
   public void flush() {
     if (!areLinksRequested) {
       areLinksRequested = true;
@@ -88,7 +89,10 @@ public final class NodeNetwork implements Network {
               : TermPrefix.prependTo(self, frame.header());
       network.send(directory.getDelegate(frame.node()), frame.priority(), header, frame.body());
     }
-    discardPendingFrames();
+    if (!pendingFrames.isEmpty()) {
+      network.flush();
+      discardPendingFrames();
+    }
   }
 
   public void discardPendingFrames() {
