@@ -1,6 +1,5 @@
 package org.baton.core.system;
 
-import org.baton.core.timing.BatchInterval;
 import org.baton.api.Application;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
@@ -8,6 +7,7 @@ import org.baton.api.Snapshot;
 import org.baton.core.latency.MessageTracer;
 import org.baton.core.platform.Platform;
 import org.baton.core.stack.TurnBudget;
+import org.baton.core.timing.BatchInterval;
 
 /**
  * What the fixed modules of one member are constructed with.
@@ -37,7 +37,7 @@ public record LocalMember(
         platform,
         counters,
         new TurnBudget(platform::nanoTime),
- new BatchInterval(),
+        new BatchInterval(),
         new MessageTracer(self.id(), platform::nanoTime, platform::getEpochMicros));
   }
 

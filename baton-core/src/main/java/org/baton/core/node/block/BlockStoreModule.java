@@ -1,6 +1,5 @@
 package org.baton.core.node.block;
 
-import org.baton.core.timing.OrderingLatency;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -32,6 +31,7 @@ import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
 import org.baton.core.system.Links;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.OrderingLatency;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.Listener;

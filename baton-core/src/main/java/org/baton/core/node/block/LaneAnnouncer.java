@@ -2,8 +2,8 @@ package org.baton.core.node.block;
 
 import java.util.List;
 import org.baton.api.Peer;
-import org.baton.core.timing.OrderingLatency;
 import org.baton.core.timing.Backoff;
+import org.baton.core.timing.OrderingLatency;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;

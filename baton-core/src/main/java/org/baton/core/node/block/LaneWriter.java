@@ -7,9 +7,9 @@ import java.util.function.Predicate;
 import org.baton.core.block.Block;
 import org.baton.core.block.CompressionPolicy;
 import org.baton.core.block.PackedBlock;
-import org.baton.core.timing.BatchInterval;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.BatchInterval;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.BlockId;
 import org.baton.spi.service.Clock;
@@ -57,7 +57,6 @@ final class LaneWriter {
     this.uncompressedBytes = local.counters().register("block_bytes_uncompressed");
     this.writtenBytes = local.counters().register("block_bytes_written");
   }
-
 
   long getWrittenPosition() {
     return writtenPosition;

@@ -1,7 +1,5 @@
 package org.baton.core.node.execution;
 
-import org.baton.core.service.SlotExchange;
-import org.baton.core.timing.BatchInterval;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -23,14 +21,16 @@ import org.baton.core.service.Leaves;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.service.Outbox;
 import org.baton.core.service.SendPort;
+import org.baton.core.service.SlotExchange;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
-import org.baton.core.timing.OrderingLatency;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.Backoff;
+import org.baton.core.timing.BatchInterval;
+import org.baton.core.timing.OrderingLatency;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;

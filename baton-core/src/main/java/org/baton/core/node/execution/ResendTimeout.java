@@ -67,9 +67,7 @@ final class ResendTimeout {
     waitedNanos +=
         Math.min(nowNanos - Math.max(previousNanos, oldest.sentNanos()), getBaseNanos() / 2);
     long maxNanos =
-        precedesOutage(oldest.lastSequence())
-            ? MAX_NANOS
-            : Math.max(MAX_NANOS, latency.getNanos());
+        precedesOutage(oldest.lastSequence()) ? MAX_NANOS : Math.max(MAX_NANOS, latency.getNanos());
     return waitedNanos > Math.min(getBaseNanos() << backoffShift, maxNanos);
   }
 

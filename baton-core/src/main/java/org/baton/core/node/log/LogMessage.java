@@ -16,7 +16,8 @@ sealed interface LogMessage {
    *
    * @param intervalNanos the proposer's {@link org.baton.core.timing.BatchInterval}
    */
-  record Push(Slot slot, Position decision, boolean isRelayRequested, long intervalNanos) implements LogMessage {
+  record Push(Slot slot, Position decision, boolean isRelayRequested, long intervalNanos)
+      implements LogMessage {
     @Override
     public long getEpoch() {
       return slot.round().epoch();

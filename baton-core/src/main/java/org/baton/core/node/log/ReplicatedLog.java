@@ -1,6 +1,5 @@
 package org.baton.core.node.log;
 
-import org.baton.core.timing.BatchInterval;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.LongObjectHashMap;
@@ -24,6 +23,7 @@ import org.baton.core.state.Command;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.RelayedChannel;
+import org.baton.core.timing.BatchInterval;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
@@ -116,7 +116,9 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
       for (Peer destination : destinations) {
         sentDecisions.put(destination.id(), decidedIndex);
       }
-      channel.send(destinations, new LogMessage.Push(slot, log.getDecided(), isRelayRequested, interval.getNanos()));
+      channel.send(
+          destinations,
+          new LogMessage.Push(slot, log.getDecided(), isRelayRequested, interval.getNanos()));
     }
   }
 

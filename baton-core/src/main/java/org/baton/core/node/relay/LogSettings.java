@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.Map;
 import org.baton.api.ModuleSpec;
 import org.baton.spi.Parameters;
-import org.baton.spi.Roster;
 
 /**
  * The pace and the routes of the log. An operator sets them as parameters of the order module, so

@@ -45,7 +45,8 @@ final class ProposalPacer {
   }
 
   void configure(LogSettings settings) {
-    minIntervalNanos = Math.max(Math.max(settings.minIntervalNanos(), timerSlack.toNanos()), crowdedIntervalNanos);
+    minIntervalNanos =
+        Math.max(Math.max(settings.minIntervalNanos(), timerSlack.toNanos()), crowdedIntervalNanos);
   }
 
   /** A proposal that is not urgent waits one interval for runs, whose slot then carries it. */
@@ -64,7 +65,9 @@ final class ProposalPacer {
     // A stalled log still gets a slot now and then, whose votes replace any that were lost.
     long spacingNanos =
         Backoff.computeDelayNanos(
-            interval.getNanos(), BatchInterval.MAX_NANOS, Math.max(undecidedCount - PIPELINE_DEPTH, 0));
+            interval.getNanos(),
+            BatchInterval.MAX_NANOS,
+            Math.max(undecidedCount - PIPELINE_DEPTH, 0));
     long nowNanos = clock.getNanos();
     long delayNanos = Math.max(lastSlotNanos + spacingNanos, pendingNanos) - nowNanos;
     if (delayNanos > 0) {

@@ -1,9 +1,5 @@
 package org.baton.core.node.relay;
 
-import org.baton.spi.service.Clock;
-import org.baton.core.slot.Position;
-import org.baton.core.service.NodeRequest;
-import org.baton.core.service.NodeMembers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
