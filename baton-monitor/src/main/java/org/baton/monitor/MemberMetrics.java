@@ -71,6 +71,8 @@ final class MemberMetrics {
   /** The entries of {@link MemberStatus#counters} that are not cumulative, with their help. */
   private static final Map<String, String> GAUGE_HELP =
       Map.of(
+          "batch_interval_micros",
+          "The least time between two slots, or 0 on a follower.",
           "certificate_expiry_timestamp_seconds",
           "When the member's certificate expires.",
           "executed_slot",

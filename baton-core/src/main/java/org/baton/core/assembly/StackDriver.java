@@ -279,6 +279,8 @@ final class StackDriver implements Network.Receiver {
     counters.put("blocks_written", blocks.map(Lanes.Statistics::writtenPosition).orElse(0L));
     counters.put("blocks_received", blocks.map(Lanes.Statistics::receivedCount).orElse(0L));
     counters.put("history_memory_bytes", output.getMemoryHistory().getKeptBytes());
+    counters.put(
+        "batch_interval_micros", node.isPresent() ? local.batchInterval().getNanos() / 1000 : 0);
     counters.put("is_delegate", node.isPresent() ? 1L : 0L);
     counters.put("executed_slot", consumer.getExecutedPosition().slotIndex());
     return counters;

@@ -1,5 +1,8 @@
 package org.baton.core.system;
 
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -21,22 +24,27 @@ public final class BulkChannel<H> {
     void onFrame(Peer source, H header, ByteBuf body);
   }
 
+  private static final int MAX_CACHED_HEADERS = 256;
+  private static final int MAX_CACHED_HEADER_BYTES = 256;
+
+  /** The blocks of a route have equal headers, which the store retains with each of them. */
+  private final Map<ByteBuffer, H> decodedHeaders = new HashMap<>();
+
   private final BulkTransport transport;
   private final Codec<H> codec;
   private final Listener<BulkTransport.Receiver> listener;
 
   /** {@code id} is one of {@link ChannelIds}. */
   public BulkChannel(ModuleContext context, int id, Class<H> headerType, Handler<H> handler) {
-    Codec<H> headerCodec = Codec.of(headerType);
     this.transport = context.require(BulkTransport.SERVICE);
-    this.codec = headerCodec;
+    this.codec = Codec.of(headerType);
     this.listener =
         context.listen(
             BulkTransport.SERVICE,
             id,
             (source, header, body) -> {
               try {
-                handler.onFrame(source, headerCodec.decode(header), body);
+                handler.onFrame(source, decodeHeader(header), body);
               } finally {
                 body.release();
               }
@@ -58,5 +66,15 @@ public final class BulkChannel<H> {
   public void send(Peer destination, H header, byte[] body) {
     transport.send(
         List.of(destination), listener, codec.encode(header), Unpooled.wrappedBuffer(body));
+  }
+
+  private H decodeHeader(byte[] bytes) {
+    if (bytes.length > MAX_CACHED_HEADER_BYTES) {
+      return codec.decode(bytes);
+    }
+    if (decodedHeaders.size() == MAX_CACHED_HEADERS) {
+      decodedHeaders.clear();
+    }
+    return decodedHeaders.computeIfAbsent(ByteBuffer.wrap(bytes), key -> codec.decode(key.array()));
   }
 }

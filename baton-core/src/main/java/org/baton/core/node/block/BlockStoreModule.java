@@ -1,5 +1,6 @@
 package org.baton.core.node.block;
 
+import org.baton.core.node.repair.SentCopies;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -205,7 +206,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       routeDestinations.addAll(destinations);
       var push = new BlockFrame.Push(listener.moduleId(), listener.index(), route);
       entry.recordRoute(push);
-      sendBlock(destinations, push, entry);
+      sendBlock(destinations, push, entry.block.getBytes(), entry.copies);
     }
   }
 
@@ -594,15 +595,23 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private void onRepairRequest(Peer source, BlockRepair.Request request) {
     for (long sequence : request.sequences()) {
       var id = new BlockId(request.writerId(), sequence);
-      Lane.Entry entry = findBlock(id) != null ? findEntry(id) : tail.findEntry(id);
-      if (entry != null
-          && !entry.copies.mayBeInTransit(
-              source,
-              clock.getNanos(),
-              sentNanos -> transit.pollWrittenPosition(source, sentNanos).isEmpty())
-          && repair.tryReserveAnswer(source, entry.block.getByteCount())) {
-        sendBlock(List.of(source), new BlockFrame.Repair(), entry);
+      Lane.Entry entry = findEntry(id);
+      RepairTail.StableEntry stable = tail.findEntry(id);
+      if (entry != null) {
+        answerRepair(source, entry.block.getBytes(), entry.copies);
+      } else if (stable != null) {
+        answerRepair(source, stable.bytes(), stable.copies());
       }
+    }
+  }
+
+  private void answerRepair(Peer source, ByteBuf bytes, SentCopies copies) {
+    if (!copies.mayBeInTransit(
+            source,
+            clock.getNanos(),
+            sentNanos -> transit.pollWrittenPosition(source, sentNanos).isEmpty())
+        && repair.tryReserveAnswer(source, bytes.readableBytes())) {
+      sendBlock(List.of(source), new BlockFrame.Repair(), bytes, copies);
     }
   }
 
@@ -611,9 +620,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
         && !transit.isUnreachable(destination, TimingConfig.DEFAULT.toleratedPauseNanos());
   }
 
-  private void sendBlock(List<Peer> destinations, BlockFrame header, Lane.Entry entry) {
-    entry.copies.recordCopy(destinations, clock.getNanos());
-    channel.send(destinations, header, entry.block.getBytes());
+  private void sendBlock(List<Peer> destinations, BlockFrame header, ByteBuf bytes, SentCopies copies) {
+    copies.recordCopy(destinations, clock.getNanos());
+    channel.send(destinations, header, bytes);
   }
 
   /** Returns true. */

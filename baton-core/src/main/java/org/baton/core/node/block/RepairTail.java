@@ -1,5 +1,7 @@
 package org.baton.core.node.block;
 
+import org.baton.core.node.repair.SentCopies;
+import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
@@ -16,7 +18,8 @@ public final class RepairTail {
   /** Objects on the heap count this many times, because they lengthen collections. */
   private static final int HEAP_WEIGHT = 8;
 
-  private record StableEntry(long slotIndex, Lane.Entry entry) {}
+  /** What a repair needs of a block. The other objects of a {@link Lane.Entry} become garbage. */
+  record StableEntry(long slotIndex, ByteBuf bytes, SentCopies copies) {}
 
   private final LongSupplier maxBytes;
   private final SequencedMap<BlockId, StableEntry> entries = new LinkedHashMap<>();
@@ -59,25 +62,25 @@ public final class RepairTail {
   void addBlock(long slotIndex, Lane.Entry entry) {
     if (slotIndex > startSlot && !entries.containsKey(entry.block.getId())) {
       entry.block.retain();
-      entries.put(entry.block.getId(), new StableEntry(slotIndex, entry));
-      blockBytes += computeCost(entry);
+      var stable = new StableEntry(slotIndex, entry.block.getBytes(), entry.copies);
+      entries.put(entry.block.getId(), stable);
+      blockBytes += computeCost(stable);
     }
   }
 
-  Lane.@Nullable Entry findEntry(BlockId id) {
-    StableEntry stable = entries.get(id);
-    return stable == null ? null : stable.entry();
+  @Nullable StableEntry findEntry(BlockId id) {
+    return entries.get(id);
   }
 
   private void releaseBlocks(long lastSlot) {
     while (!entries.isEmpty() && entries.firstEntry().getValue().slotIndex() <= lastSlot) {
-      Lane.Entry entry = entries.pollFirstEntry().getValue().entry();
+      StableEntry entry = entries.pollFirstEntry().getValue();
       blockBytes -= computeCost(entry);
-      entry.block.release();
+      entry.bytes().release();
     }
   }
 
-  private static long computeCost(Lane.Entry entry) {
-    return entry.block.getByteCount() + HEAP_WEIGHT * Block.HEAP_BYTES;
+  private static long computeCost(StableEntry entry) {
+    return entry.bytes().readableBytes() + HEAP_WEIGHT * Block.HEAP_BYTES;
   }
 }
