@@ -1,5 +1,6 @@
 package org.baton.core.node.view;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -46,6 +47,8 @@ final class ViewPlanner {
   private final RepeatedCommand resignation;
   private final RemovalGuard removalGuard;
 
+  private @Nullable GroupState reviewedState;
+  private long reviewNanos;
   private long epochStartNanos;
   private long leaderSinceNanos;
 
@@ -117,10 +120,28 @@ final class ViewPlanner {
             learnerPolicy.selectPromotions(membership, removals.keySet()),
             List.copyOf(removals.values()));
     if (!change.isEmpty()
-        || !viewChanger.tryPrepare(
-            evictionPolicy.listImpendingRemovals(membership, roster), state)) {
+        || (!viewChanger.tryPrepare(evictionPolicy.listImpendingRemovals(membership, roster), state)
+            && pollReviewDue(state))) {
       viewChanger.run(change, state);
     }
+  }
+
+  /**
+   * Choosing the archive members takes several passes over all members. While the group is stable
+   * that depends only on the statuses, so it runs at their rate, and not at every tick.
+   */
+  private boolean pollReviewDue(GroupState state) {
+    boolean isStable =
+        state.equals(reviewedState)
+            && state.durability().filter(it -> it.prepared() || !it.established()).isEmpty()
+            && !flow.isWaitingForArchives()
+            && liveness.listSilentNodes().isEmpty();
+    if (isStable && clock.getNanos() - reviewNanos < liveness.getTiming().getHeartbeatIntervalNanos()) {
+      return false;
+    }
+    reviewedState = state;
+    reviewNanos = clock.getNanos();
+    return true;
   }
 
   /**
@@ -186,11 +207,23 @@ final class ViewPlanner {
     return removals.stream().filter(it -> memberIds.contains(it.memberId())).toList();
   }
 
+  private boolean hasLeavingVoter(Membership membership) {
+    for (Peer voter : membership.voters()) {
+      if (statuses.findFreshReport(voter.id()).filter(ObservedMember::isLeaving).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * If all leave, one stays as the only voter. It has a complete archive, because a leaver's
    * application may be unable to take a snapshot. If possible, it is the leader's delegate.
    */
   private List<Removal> listLeaveRequests(GroupState state) {
+    if (!hasLeavingVoter(state.membership())) {
+      return List.of();
+    }
     long delegateId = ownMembers.getDelegateId();
     Set<Long> syncedIds = archives.listMemberIds(ArchiveMember.State.SYNCED::equals);
     List<ObservedMember> voters =
