@@ -37,9 +37,6 @@ final class LongRoundTripTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "O1: a removal takes 1.5 s and five round trips",
-      failure = "timeout of PT5S for: removal of the crashed member")
   void removesACrashWithin5SecondsAtTheLongestRoundTrip() {
     removesACrashWithin5Seconds(740);
   }
@@ -68,12 +65,6 @@ final class LongRoundTripTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "O1: the first removal waits for the silence of the second member",
-      failure =
-          "timeout of PT5S for: removal of the crashed member|"
-              + "\\[violations with seed 1\\] Expecting empty but was: "
-              + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
   void removesTwoSuccessiveCrashesWithin5SecondsAtALongerRoundTrip() {
     runScript(
         600,
@@ -83,11 +74,6 @@ final class LongRoundTripTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "O1: an election interrupts the removal, and takes a second and three round trips",
-      failure =
-          "\\[violations with seed 1\\] Expecting empty but was: "
-              + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
   void removesACrashWithin5SecondsIfTheLeaderCrashesMeanwhile() {
     runScript(
         300,
@@ -95,10 +81,6 @@ final class LongRoundTripTest {
   }
 
   @Test
-  @KnownIssue(
-      value =
-          "O1: each pause of another member changes the prepared view, which takes two round trips",
-      failure = "timeout of PT5S for: removal of the crashed member")
   void removesACrashWithin5SecondsWhileAnotherMemberPauses() {
     runScript(
         560,
