@@ -142,6 +142,8 @@ final class MemberMetrics {
         "module_info",
         "The active modules.",
         status.modules().stream()
+            .flatMap(module -> module.listParts().stream())
+            .distinct()
             .map(
                 it ->
                     Labels.of(

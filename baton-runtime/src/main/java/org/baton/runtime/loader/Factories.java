@@ -33,6 +33,8 @@ final class Factories {
     this.source = source;
     for (ModuleFactory factory : ServiceLoader.load(ModuleFactory.class, loader)) {
       ModuleDescription module = requireNonNull(factory.describe(), "describe() returned null");
+      // A member calls it again on a thread that cannot be abandoned.
+      requireNonNull(factory.describeServices(), "describeServices() returned null");
       if (listModules().stream().anyMatch(other -> isNamed(other, module.kind(), module.name()))) {
         throw new ServiceConfigurationError(source + " has two modules named " + module.name());
       }
@@ -85,6 +87,7 @@ final class Factories {
     Factories loaded;
     try {
       var loader = new ModuleClassLoader(name, jar);
+      loader.requireNoRemovedTypes();
       Thread.currentThread().setContextClassLoader(loader);
       for (String className : loader.listClassNames()) {
         step.set("initializing class " + className);
@@ -92,6 +95,8 @@ final class Factories {
       }
       step.set("creating the jar's factories");
       loaded = new Factories("the jar", loader);
+    } catch (Refused e) {
+      throw e;
     } catch (Throwable e) {
       throw new Refused(step.get() + " failed: " + ThrowableCopy.describeChain(e));
     }

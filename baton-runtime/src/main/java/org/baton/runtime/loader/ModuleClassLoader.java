@@ -1,5 +1,6 @@
 package org.baton.runtime.loader;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -14,8 +15,10 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.baton.core.platform.ModuleLoader.Refused;
 import org.baton.spi.ModuleFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,9 @@ final class ModuleClassLoader extends ClassLoader {
   private static final List<String> SHARED_PACKAGES =
       List.of("org.baton.api.", "org.baton.spi.", "org.jspecify.");
   private static final String CLASS_SUFFIX = ".class";
+
+  private static final Pattern REMOVED_TYPE =
+      Pattern.compile("org/baton/spi/service/(?:TotalOrder|VoteLog)");
 
   private final JarContents jar;
   private final Set<String> factoryPackages;
@@ -57,6 +63,19 @@ final class ModuleClassLoader extends ClassLoader {
         .map(path -> path.substring(0, path.length() - CLASS_SUFFIX.length()).replace('/', '.'))
         .filter(name -> !name.endsWith("module-info") && !isShared(name))
         .toList();
+  }
+
+  /** Such a jar would otherwise fail only in its constructor, with a missing class. */
+  void requireNoRemovedTypes() throws IOException, Refused {
+    for (String className : listClassNames()) {
+      byte[] classFile = jar.readFile(className.replace('.', '/') + CLASS_SUFFIX);
+      if (REMOVED_TYPE.matcher(new String(classFile, ISO_8859_1)).find()) {
+        throw new Refused(
+            className
+                + " uses TotalOrder or VoteLog of SPI 1, which Baton no longer has;"
+                + " port the module to Agreement, and swap it in again");
+      }
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.baton.core.member.archive;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -113,8 +114,7 @@ final class ArchivedJars {
   }
 
   private List<String> listUnsyncedHashes(List<ModuleSpec> modules) {
-    return modules.stream()
-        .map(ModuleSpec::artifactHash)
+    return Deployment.collectJarHashes(modules).stream()
         .filter(retainedHashes::contains)
         .filter(hash -> !writes.containsKey(hash) || !writes.get(hash).isSynced())
         .toList();
@@ -149,7 +149,9 @@ final class ArchivedJars {
     retainedHashes = isDryRun ? latest.getAcceptedJarHashes() : latest.getRetainedJarHashes();
     usedHashes.addAll(retainedHashes);
     writes.keySet().retainAll(retainedHashes);
-    session.retainJars(retainedHashes);
+    Set<String> storedHashes = new HashSet<>(retainedHashes);
+    storedHashes.addAll(latest.keptJarHashes());
+    session.retainJars(storedHashes);
     addArrivedJars();
   }
 }
