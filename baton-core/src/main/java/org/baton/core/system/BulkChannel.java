@@ -1,11 +1,11 @@
 package org.baton.core.system;
 
-import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Map;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.baton.api.Peer;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;

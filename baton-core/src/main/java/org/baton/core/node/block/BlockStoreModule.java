@@ -1,6 +1,5 @@
 package org.baton.core.node.block;
 
-import org.baton.core.node.repair.SentCopies;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -24,6 +23,7 @@ import org.baton.core.block.PackedBlock;
 import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
 import org.baton.core.node.repair.BlockRepair;
+import org.baton.core.node.repair.SentCopies;
 import org.baton.core.platform.Platform;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.Leaves;
@@ -620,7 +620,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
         && !transit.isUnreachable(destination, TimingConfig.DEFAULT.toleratedPauseNanos());
   }
 
-  private void sendBlock(List<Peer> destinations, BlockFrame header, ByteBuf bytes, SentCopies copies) {
+  private void sendBlock(
+      List<Peer> destinations, BlockFrame header, ByteBuf bytes, SentCopies copies) {
     copies.recordCopy(destinations, clock.getNanos());
     channel.send(destinations, header, bytes);
   }

@@ -1,11 +1,11 @@
 package org.baton.core.node.block;
 
-import org.baton.core.node.repair.SentCopies;
 import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 import org.baton.core.block.Block;
+import org.baton.core.node.repair.SentCopies;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.spi.service.BlockId;
 import org.jspecify.annotations.Nullable;

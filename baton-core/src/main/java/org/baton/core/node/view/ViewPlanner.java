@@ -1,6 +1,5 @@
 package org.baton.core.node.view;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -29,6 +28,7 @@ import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the removals, promotions and admissions that the leader currently requires. */
 final class ViewPlanner {
@@ -136,7 +136,8 @@ final class ViewPlanner {
             && state.durability().filter(it -> it.prepared() || !it.established()).isEmpty()
             && !flow.isWaitingForArchives()
             && liveness.listSilentNodes().isEmpty();
-    if (isStable && clock.getNanos() - reviewNanos < liveness.getTiming().getHeartbeatIntervalNanos()) {
+    if (isStable
+        && clock.getNanos() - reviewNanos < liveness.getTiming().getHeartbeatIntervalNanos()) {
       return false;
     }
     reviewedState = state;
