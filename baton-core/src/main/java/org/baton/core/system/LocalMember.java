@@ -7,6 +7,7 @@ import org.baton.api.Snapshot;
 import org.baton.core.latency.MessageTracer;
 import org.baton.core.platform.Platform;
 import org.baton.core.stack.TurnBudget;
+import org.baton.core.timing.BatchInterval;
 
 /**
  * What the fixed modules of one member are constructed with.
@@ -24,6 +25,7 @@ public record LocalMember(
     Platform platform,
     Counters counters,
     TurnBudget turnBudget,
+    BatchInterval batchInterval,
     MessageTracer tracer) {
   public LocalMember(
       Peer self, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
@@ -35,12 +37,13 @@ public record LocalMember(
         platform,
         counters,
         new TurnBudget(platform::nanoTime),
+        new BatchInterval(),
         new MessageTracer(self.id(), platform::nanoTime, platform::getEpochMicros));
   }
 
   public LocalMember withSelf(Peer newSelf) {
     return new LocalMember(
-        newSelf, member, config, hasState, platform, counters, turnBudget, tracer);
+        newSelf, member, config, hasState, platform, counters, turnBudget, batchInterval, tracer);
   }
 
   /** Runs on the delivery thread. */

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.baton.spi.Listener;
 
 /**
  * Derives layouts from type declarations. As a ClassValue, it caches them without pinning the class
@@ -89,6 +90,9 @@ final class Layouts extends ClassValue<Layout> {
       }
       if (generic.getRawType().equals(Map.class)) {
         return deriveMap(deriveComponent(arguments[0]), deriveComponent(arguments[1]));
+      }
+      if (generic.getRawType().equals(Listener.class)) {
+        return get(Listener.class);
       }
       if (generic.getRawType().equals(Optional.class)) {
         return deriveOptional(deriveComponent(arguments[0]));

@@ -23,6 +23,7 @@ import org.baton.core.block.PackedBlock;
 import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
 import org.baton.core.node.repair.BlockRepair;
+import org.baton.core.node.repair.SentCopies;
 import org.baton.core.platform.Platform;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.Leaves;
@@ -31,6 +32,7 @@ import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
 import org.baton.core.system.Links;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.OrderingLatency;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.Listener;
@@ -85,6 +87,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final CodecWorkers workers;
   private final CompressionPolicy runCompression;
   private final PackingQueue outgoingRuns;
+  private final OrderingLatency orderingLatency = new OrderingLatency();
   private final LaneAnnouncer announcer;
   private final BlockRepair repair;
   private final RepairTail tail;
@@ -137,7 +140,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
             ChannelIds.BLOCK_ANNOUNCEMENTS,
             Cut.class,
             (source, cut) -> demand(cut, source.id()));
-    this.announcer = new LaneAnnouncer(context, self.id(), announcements, writer.getPacer());
+    this.announcer = new LaneAnnouncer(context, self.id(), announcements, orderingLatency);
     this.repair = new BlockRepair(context, this::onRepairRequest, this::pollFrameInTransit);
     this.tail =
         new RepairTail(
@@ -203,7 +206,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       routeDestinations.addAll(destinations);
       var push = new BlockFrame.Push(listener.moduleId(), listener.index(), route);
       entry.recordRoute(push);
-      sendBlock(destinations, push, entry);
+      sendBlock(destinations, push, entry.block.getBytes(), entry.copies);
     }
   }
 
@@ -279,7 +282,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       Lane lane = requireNonNull(lanes.get(last.writerId()));
       if (last.writerId() == self.id() && last.sequence() > lane.getOrderedPosition()) {
         long writtenNanos = requireNonNull(lane.find(last.sequence())).storedNanos;
-        writer.getPacer().recordLatency(clock.getNanos() - writtenNanos);
+        orderingLatency.recordSample(clock.getNanos() - writtenNanos);
         announcer.recordOrdered(last.sequence());
         unorderedOwnBytes -= countSharedBytes(lane.getOrderedPosition(), last);
       }
@@ -592,15 +595,23 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private void onRepairRequest(Peer source, BlockRepair.Request request) {
     for (long sequence : request.sequences()) {
       var id = new BlockId(request.writerId(), sequence);
-      Lane.Entry entry = findBlock(id) != null ? findEntry(id) : tail.findEntry(id);
-      if (entry != null
-          && !entry.copies.mayBeInTransit(
-              source,
-              clock.getNanos(),
-              sentNanos -> transit.pollWrittenPosition(source, sentNanos).isEmpty())
-          && repair.tryReserveAnswer(source, entry.block.getByteCount())) {
-        sendBlock(List.of(source), new BlockFrame.Repair(), entry);
+      Lane.Entry entry = findEntry(id);
+      RepairTail.StableEntry stable = tail.findEntry(id);
+      if (entry != null) {
+        answerRepair(source, entry.block.getBytes(), entry.copies);
+      } else if (stable != null) {
+        answerRepair(source, stable.bytes(), stable.copies());
       }
+    }
+  }
+
+  private void answerRepair(Peer source, ByteBuf bytes, SentCopies copies) {
+    if (!copies.mayBeInTransit(
+            source,
+            clock.getNanos(),
+            sentNanos -> transit.pollWrittenPosition(source, sentNanos).isEmpty())
+        && repair.tryReserveAnswer(source, bytes.readableBytes())) {
+      sendBlock(List.of(source), new BlockFrame.Repair(), bytes, copies);
     }
   }
 
@@ -609,9 +620,10 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
         && !transit.isUnreachable(destination, TimingConfig.DEFAULT.toleratedPauseNanos());
   }
 
-  private void sendBlock(List<Peer> destinations, BlockFrame header, Lane.Entry entry) {
-    entry.copies.recordCopy(destinations, clock.getNanos());
-    channel.send(destinations, header, entry.block.getBytes());
+  private void sendBlock(
+      List<Peer> destinations, BlockFrame header, ByteBuf bytes, SentCopies copies) {
+    copies.recordCopy(destinations, clock.getNanos());
+    channel.send(destinations, header, bytes);
   }
 
   /** Returns true. */

@@ -2,8 +2,8 @@ package org.baton.core.node.swap;
 
 import java.util.List;
 import java.util.Set;
-import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.state.Deployment;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.GroupState;
@@ -49,7 +49,7 @@ final class ApprovalWaiver {
 
   /** After the commit, delivery would wait until a majority of the archives has the jars. */
   private static boolean awaitsArchives(PendingSwap swap, GroupState state) {
-    if (swap.isInTrial() || swap.modules().stream().noneMatch(ModuleSpec::hasArtifact)) {
+    if (swap.isInTrial() || Deployment.collectJarHashes(swap.modules()).isEmpty()) {
       return false;
     }
     List<Peer> archiveMembers =
