@@ -66,7 +66,8 @@ final class BudgetMonitor {
     if (startCounters == null) {
       return null;
     }
-    MachineUsage usage = MachineUsage.compute(startCounters, endCounters == null ? readCounters() : endCounters);
+    MachineUsage usage =
+        MachineUsage.compute(startCounters, endCounters == null ? readCounters() : endCounters);
     Map<MemberProcess, Report.Stages> endReports = pollStages();
     List<RunRecord.HostStage> hostStages = new ArrayList<>();
     for (Stage stage : Stage.values()) {
