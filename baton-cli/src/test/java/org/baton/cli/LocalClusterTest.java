@@ -85,9 +85,9 @@ class LocalClusterTest {
     run("swap", "--jar", paxos).assertExitCode(0);
     run("swap", "--jar", example, "--module=proposal-batcher").assertExitCode(0);
     assertThat(run("stack").output())
-        .containsPattern("atomic-broadcast +active +Agreement +\\S+ +Consensus")
+        .containsPattern("atomic-broadcast +active +Agreement +Consensus")
         .containsPattern("paxos-consensus +active +Consensus .*FailureDetector")
-        .containsPattern("proposal-batcher +active +\\S+ +Consensus");
+        .containsPattern("proposal-batcher +active +Consensus");
 
     sendSignal("KILL", members.get(1));
     run("swap", "--jar", example, "--module=raft-consensus", "--remove=proposal-batcher")

@@ -2,6 +2,12 @@ package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.baton.simulator.schedule.RunSettings;
+import org.baton.simulator.schedule.RandomRun;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,6 +93,22 @@ final class ConsensusSwapTest {
             assertOrdersWith(cluster, module);
           }
         });
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void swapsBreakNoInvariantUnderRandomFaults(long seed) {
+    RunSettings drawn = RunSettings.draw(seed, 3 + (int) (seed % 7));
+    RunSettings settings = seed % 2 == 0 ? drawn.withArchive(seed) : drawn;
+    Outcome outcome =
+        new Simulation(seed, settings.cluster(), null)
+            .run(cluster -> RandomRun.runWithModule(cluster, settings, listCompositions(cluster), jars));
+
+    assertThat(outcome.violations()).isEmpty();
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("baton.seeds", 6));
   }
 
   @Test

@@ -3,6 +3,12 @@ package org.baton.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.baton.simulator.cluster.Violation;
+import org.baton.spi.service.BlockId;
+import org.baton.spi.service.RunRange;
+import org.baton.simulator.kit.ModuleVerifier;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,7 +43,7 @@ import org.baton.spi.service.Timer;
 import org.baton.spi.service.Transport;
 import org.junit.jupiter.api.Test;
 
-/** Services that jars define, between the components of a failure detector that suspects nobody. */
+/** Services that jars define. Most tests compose a failure detector that suspects nobody. */
 final class OwnServiceTest {
   public interface Echo {
     Service<Echo, Results, Events> SERVICE = Service.of(Echo.class, Results.class, Events.class);
@@ -55,6 +61,47 @@ final class OwnServiceTest {
 
   public interface OtherEcho {
     void echo(int number);
+  }
+
+  public interface Delay {
+    Service<Delay, Service.None, Events> SERVICE = Service.of(Delay.class, Service.None.class, Events.class);
+
+    void delay(BlockId block);
+
+    interface Events {
+      void onDelayed(BlockId block);
+    }
+  }
+
+  private static final class DelayedOrder implements ProtocolModule {
+    private final List<BlockId> outstandingBlocks = new ArrayList<>();
+    private final Delay delay;
+    private final boolean repeatsRequests;
+
+    DelayedOrder(ModuleContext context, boolean repeatsRequests) {
+      this.repeatsRequests = repeatsRequests;
+      this.delay = context.require(Delay.SERVICE);
+      Agreement.Events output = context.getNotifier(Agreement.SERVICE);
+      context.subscribe(
+          Delay.SERVICE,
+          block -> {
+            outstandingBlocks.remove(block);
+            output.onAgreed(List.of(RunRange.ofBlock(block)));
+          });
+      context.provide(
+          Agreement.SERVICE,
+          block -> {
+            outstandingBlocks.add(block.getId());
+            delay.delay(block.getId());
+          });
+    }
+
+    @Override
+    public void onProviderReplaced(Service<?, ?, ?> service) {
+      if (repeatsRequests) {
+        outstandingBlocks.forEach(delay::delay);
+      }
+    }
   }
 
   private record Factory(
@@ -277,6 +324,46 @@ final class OwnServiceTest {
                   cluster, it -> it.interceptRequests(Transport.SERVICE, next -> next));
           assertAborts(cluster, sequencer.withInterceptor(intruder), "cannot intercept Transport");
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void verifierFailsACallerThatDoesNotRepeatItsRequests(boolean repeatsRequests) {
+    var caller =
+        new Factory(
+            ModuleKind.TOTAL_ORDER,
+            "caller",
+            ModuleServices.ofMainModule(Delay.SERVICE),
+            (context, _) -> new DelayedOrder(context, repeatsRequests));
+    var provider =
+        new Factory(
+            ModuleKind.TOTAL_ORDER,
+            "delay",
+            ModuleServices.ofProvider(Delay.SERVICE),
+            (context, _) -> provideDelay(context));
+
+    assertThat(new ModuleVerifier(caller, Map.of(), List.of(provider), true).verify(4, null).violations())
+        .map(Violation::check)
+        .isEqualTo(repeatsRequests ? List.of() : List.of("no_ordering_deadlines_missed"));
+  }
+
+  private static ProtocolModule provideDelay(ModuleContext context) {
+    List<BlockId> blocks = new ArrayList<>();
+    Delay.Events events = context.getNotifier(Delay.SERVICE);
+    Timer timer =
+        new Timer(
+            context,
+            () -> {
+              blocks.forEach(events::onDelayed);
+              blocks.clear();
+            });
+    context.provide(
+        Delay.SERVICE,
+        block -> {
+          blocks.add(block);
+          timer.scheduleIfIdle(MILLISECONDS.toNanos(5));
+        });
+    return STATELESS_MODULE;
   }
 
   private void runWithProvider(BiConsumer<Cluster, ModuleSpec> script) {

@@ -79,14 +79,14 @@ public final class RandomRun {
 
   /** Runs the faults of {@code settings}, with most swaps going to or from one module. */
   public static void runWithModule(
-      Cluster cluster, RunSettings settings, ModuleSpec module, Artifact jar) {
+      Cluster cluster, RunSettings settings, List<ModuleSpec> variants, List<Artifact> jars) {
     SwapSchedule swaps = new SwapSchedule(cluster, settings);
-    swaps.favor(module, jar);
+    swaps.favor(variants, jars);
     cluster.await(
         cluster
             .getMembers()
             .getFirst()
-            .swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module), jar)));
+            .swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(variants.getFirst()), jars.toArray(Artifact[]::new))));
     runSchedule(cluster, settings, swaps);
   }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class SwapSchedule {
   private static final String UNKNOWN_PARAMETER = "no_such_parameter";
 
-  private record Favorite(ModuleSpec module, Artifact jar) {}
+  private record Favorite(List<ModuleSpec> variants, List<Artifact> jars) {}
 
   private final Cluster cluster;
   private final SeededRandom random;
@@ -34,9 +34,9 @@ final class SwapSchedule {
     this.meanInterval = settings.meanSwapInterval();
   }
 
-  /** Makes most requests swap to {@code module}, or from it. */
-  void favor(ModuleSpec module, Artifact jar) {
-    favorite = new Favorite(module, jar);
+  /** Makes most requests swap to one of {@code variants}, which are of one kind, or from it. */
+  void favor(List<ModuleSpec> variants, List<Artifact> jars) {
+    favorite = new Favorite(variants, jars);
   }
 
   static ModuleSpec drawModule(SeededRandom random, ModuleKind kind, int groupSize) {
@@ -97,9 +97,10 @@ final class SwapSchedule {
 
   private SwapRequest drawRequest() {
     if (favorite != null && random.nextBoolean(0.8)) {
-      ModuleSpec other = drawModule(random, favorite.module().kind(), cluster.getMembers().size());
+      ModuleSpec module = random.choose(favorite.variants());
+      ModuleSpec other = drawModule(random, module.kind(), cluster.getMembers().size());
       return random.nextBoolean(0.6)
-          ? cluster.createSwap(SwapRequest.Mode.SWAP, List.of(favorite.module()), favorite.jar())
+          ? cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module), favorite.jars().toArray(Artifact[]::new))
           : cluster.createSwap(SwapRequest.Mode.SWAP, List.of(other));
     }
     if (random.nextBoolean(0.1)) {

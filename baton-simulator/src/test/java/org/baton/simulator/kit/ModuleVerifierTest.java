@@ -138,12 +138,7 @@ final class ModuleVerifierTest {
   /** Returns an order module whose constructor gets its parameters from {@code parameterSource}. */
   private static ModuleFactory createFactory(Supplier<Map<String, String>> parameterSource) {
     ModuleFactory builtIn = FaultyModule.findBuiltIn("timestamp-merge");
-    return new ModuleFactory() {
-      @Override
-      public ModuleDescription describe() {
-        return builtIn.describe();
-      }
-
+    return new ForwardingFactory(builtIn) {
       @Override
       public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
         return builtIn.create(context, roster, new Parameters(parameterSource.get()));
