@@ -2,17 +2,12 @@ package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.baton.simulator.schedule.RunSettings;
-import org.baton.simulator.schedule.RandomRun;
-import org.baton.simulator.cluster.Outcome;
-import org.baton.simulator.cluster.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
@@ -24,10 +19,14 @@ import org.baton.consensus.ProposalBatcher;
 import org.baton.consensus.RaftConsensus;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.kit.ForwardingFactory;
 import org.baton.simulator.platform.SeededRandom;
+import org.baton.simulator.schedule.RandomRun;
+import org.baton.simulator.schedule.RunSettings;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.Parameters;
@@ -36,6 +35,7 @@ import org.baton.spi.Roster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The providers of examples/atomic-broadcast replace each other, each from a jar of its own. */
 final class ConsensusSwapTest {
@@ -102,7 +102,9 @@ final class ConsensusSwapTest {
     RunSettings settings = seed % 2 == 0 ? drawn.withArchive(seed) : drawn;
     Outcome outcome =
         new Simulation(seed, settings.cluster(), null)
-            .run(cluster -> RandomRun.runWithModule(cluster, settings, listCompositions(cluster), jars));
+            .run(
+                cluster ->
+                    RandomRun.runWithModule(cluster, settings, listCompositions(cluster), jars));
 
     assertThat(outcome.violations()).isEmpty();
   }

@@ -3,12 +3,6 @@ package org.baton.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.baton.simulator.cluster.Violation;
-import org.baton.spi.service.BlockId;
-import org.baton.spi.service.RunRange;
-import org.baton.simulator.kit.ModuleVerifier;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +22,8 @@ import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.Violation;
+import org.baton.simulator.kit.ModuleVerifier;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
@@ -38,10 +34,14 @@ import org.baton.spi.Roster;
 import org.baton.spi.Service;
 import org.baton.spi.service.Agreement;
 import org.baton.spi.service.BlockHeader;
+import org.baton.spi.service.BlockId;
 import org.baton.spi.service.FailureDetector;
+import org.baton.spi.service.RunRange;
 import org.baton.spi.service.Timer;
 import org.baton.spi.service.Transport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Services that jars define. Most tests compose a failure detector that suspects nobody. */
 final class OwnServiceTest {
@@ -64,7 +64,8 @@ final class OwnServiceTest {
   }
 
   public interface Delay {
-    Service<Delay, Service.None, Events> SERVICE = Service.of(Delay.class, Service.None.class, Events.class);
+    Service<Delay, Service.None, Events> SERVICE =
+        Service.of(Delay.class, Service.None.class, Events.class);
 
     void delay(BlockId block);
 
@@ -342,7 +343,10 @@ final class OwnServiceTest {
             ModuleServices.ofProvider(Delay.SERVICE),
             (context, _) -> provideDelay(context));
 
-    assertThat(new ModuleVerifier(caller, Map.of(), List.of(provider), true).verify(4, null).violations())
+    assertThat(
+            new ModuleVerifier(caller, Map.of(), List.of(provider), true)
+                .verify(4, null)
+                .violations())
         .map(Violation::check)
         .isEqualTo(repeatsRequests ? List.of() : List.of("no_ordering_deadlines_missed"));
   }

@@ -101,7 +101,8 @@ public final class ModuleVerifier {
     AgreementRecorder recorder = new AgreementRecorder(subject.getMain());
     Subject recorded = attachRecorder(recorder);
     Artifact jar = cluster.getCatalog().createJar(recorded.factories());
-    RandomRun.runWithModule(cluster, settings, List.of(recorded.createSpec(jar, jar)), List.of(jar));
+    RandomRun.runWithModule(
+        cluster, settings, List.of(recorded.createSpec(jar, jar)), List.of(jar));
     checkAgreement(cluster, recorder);
   }
 

@@ -86,7 +86,11 @@ public final class RandomRun {
         cluster
             .getMembers()
             .getFirst()
-            .swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(variants.getFirst()), jars.toArray(Artifact[]::new))));
+            .swap(
+                cluster.createSwap(
+                    SwapRequest.Mode.SWAP,
+                    List.of(variants.getFirst()),
+                    jars.toArray(Artifact[]::new))));
     runSchedule(cluster, settings, swaps);
   }
 

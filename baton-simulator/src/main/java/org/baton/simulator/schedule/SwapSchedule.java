@@ -100,7 +100,8 @@ final class SwapSchedule {
       ModuleSpec module = random.choose(favorite.variants());
       ModuleSpec other = drawModule(random, module.kind(), cluster.getMembers().size());
       return random.nextBoolean(0.6)
-          ? cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module), favorite.jars().toArray(Artifact[]::new))
+          ? cluster.createSwap(
+              SwapRequest.Mode.SWAP, List.of(module), favorite.jars().toArray(Artifact[]::new))
           : cluster.createSwap(SwapRequest.Mode.SWAP, List.of(other));
     }
     if (random.nextBoolean(0.1)) {
