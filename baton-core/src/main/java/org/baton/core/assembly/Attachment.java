@@ -9,7 +9,6 @@ import org.baton.api.Peer;
 import org.baton.core.member.attachment.Follower;
 import org.baton.core.member.attachment.FollowerLinks;
 import org.baton.core.member.attachment.MemberPort;
-import org.baton.core.member.attachment.SignalCoalescer;
 import org.baton.core.member.attachment.StallDetector;
 import org.baton.core.member.attachment.TakeoverTrigger;
 import org.baton.core.member.delivery.StreamConsumer;
@@ -45,7 +44,6 @@ final class Attachment {
   private final Lifecycle lifecycle;
   private final Runnable onChoiceChanged;
   private final Runnable sendTask;
-  private final SignalCoalescer signals;
   private final FollowerLinks links;
   private final StallDetector stallDetector;
   private final List<Long> unusableNodeIds = new ArrayList<>();
@@ -71,7 +69,6 @@ final class Attachment {
     this.onChoiceChanged = onChoiceChanged;
     this.links = new FollowerLinks(local, consumer);
     this.stallDetector = new StallDetector(platform.nanoTime());
-    this.signals = new SignalCoalescer(platform);
     this.sendTask =
         () -> lifecycle.runGuarded(() -> delegation.findNode().ifPresent(NodeStack::onSendQueued));
   }
@@ -250,10 +247,11 @@ final class Attachment {
       if (stallDetector.isPermanent(platform.nanoTime()) && attached.isRemoved()) {
         lifecycle.departWithoutProtocolThread();
       }
-      long signalDelayNanos =
-          delegation.isDelegate() ? signals.forwardSignal(attached) : Long.MAX_VALUE;
+      if (delegation.isDelegate() && attached.isDelegateSignalled()) {
+        platform.getProtocolExecutor().execute(() -> {});
+      }
       if (lifecycle.getTermination() == null) {
-        long timeoutNanos = Math.min(Math.min(stallPollNanos, signalDelayNanos), current.poll());
+        long timeoutNanos = Math.min(stallPollNanos, current.poll());
         Node node = consumer.findNode();
         return node == null || isStalled
             ? timeoutNanos

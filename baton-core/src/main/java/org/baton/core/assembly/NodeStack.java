@@ -165,7 +165,8 @@ public final class NodeStack {
     boolean isSignalled = log.getWriter().pollSignal();
     if (isSignalled) {
       stack.advanceClock();
-      members.pollFollowers(outbox::addRun);
+      members.pollRequests();
+      outbox.scheduleSend();
     }
     stack.runOnce();
     if (!isDeposed() && snapshots.trySkipAhead()) {

@@ -267,7 +267,7 @@ public final class StackMember implements ManagedMember {
 
   @Override
   public LatencyHistogram getSendLatencies() {
-    return driver.getOutput().getSendLatencies();
+    return sendQueue.getLatencyRecorder().getHistogram();
   }
 
   @Override

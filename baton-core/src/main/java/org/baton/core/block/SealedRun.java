@@ -14,7 +14,7 @@ public final class SealedRun {
 
   private final long senderId;
   private final long firstSequence;
-  private final int messageCount;
+  private int messageCount;
   private final ByteBuffer messages;
   private @Nullable ByteBuf owner;
   private boolean full;
@@ -29,26 +29,37 @@ public final class SealedRun {
     this.messages = messages;
   }
 
-  /** Reads what {@link #writeTo} wrote, and retains {@code source} until {@link #release}. */
+  /**
+   * Reads what {@link #writeTo} wrote, and the messages that follow it. Takes ownership of {@code
+   * source}.
+   */
   public static SealedRun readFrom(long senderId, ByteBuf source) {
     boolean sampled = source.readBoolean();
-    var run = new SealedRun(senderId, source.readLong(), source.readInt(), source.nioBuffer());
+    long firstSequence = source.readLong();
+    ByteBuffer messages = source.nioBuffer();
+    int messageCount = 0;
+    for (int offset = messages.position(); offset < messages.limit(); messageCount++) {
+      offset += LENGTH_BYTES + messages.getInt(offset);
+    }
+    var run = new SealedRun(senderId, firstSequence, messageCount, messages);
     run.sampled = sampled;
-    run.owner = source.retain();
+    run.owner = source;
     return run;
   }
 
   /** Writes the {@link #getEncodedByteCount} bytes in which a follower passes this run on. */
   public void writeTo(ByteBuffer target) {
-    target
-        .put((byte) (sampled ? 1 : 0))
-        .putLong(firstSequence)
-        .putInt(messageCount)
-        .put(getMessages());
+    target.put((byte) (sampled ? 1 : 0)).putLong(firstSequence).put(getMessages());
   }
 
   public int getEncodedByteCount() {
-    return 1 + Long.BYTES + Integer.BYTES + getByteCount();
+    return 1 + Long.BYTES + getByteCount();
+  }
+
+  /** Adds the message of {@code byteCount} that follows in the buffer. No node has this run yet. */
+  public void addMessage(int byteCount) {
+    messages.limit(messages.limit() + byteCount);
+    messageCount++;
   }
 
   public long getSenderId() {

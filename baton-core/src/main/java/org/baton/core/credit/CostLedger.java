@@ -8,7 +8,17 @@ public final class CostLedger {
   private static final int COST_PER_MESSAGE = 256;
 
   /** The messages after {@code startIndex} up to {@code lastIndex}. */
-  private record Entry(long startIndex, long lastIndex, long cost, long addedTime) {}
+  private static final class Entry {
+    final long addedTime;
+    long startIndex;
+    long lastIndex;
+    long cost;
+
+    Entry(long startIndex, long addedTime) {
+      this.startIndex = startIndex;
+      this.addedTime = addedTime;
+    }
+  }
 
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private long totalCost;
@@ -21,23 +31,29 @@ public final class CostLedger {
 
   /** Spreads {@code cost} evenly over the indexes from {@code firstIndex} to {@code lastIndex}. */
   void addRange(long firstIndex, long lastIndex, long cost, long time) {
-    entries.add(new Entry(firstIndex - 1, lastIndex, cost, time));
+    entries.add(new Entry(firstIndex - 1, time));
+    extendLastRange(lastIndex, cost);
+  }
+
+  void extendLastRange(long lastIndex, long cost) {
+    Entry entry = entries.getLast();
+    entry.lastIndex = lastIndex;
+    entry.cost += cost;
     totalCost += cost;
   }
 
   /** Removes the cost up to {@code paceIndex}, and returns it. */
   long releaseUpTo(long paceIndex) {
     long previousCost = totalCost;
-    while (!entries.isEmpty() && entries.getFirst().startIndex() < paceIndex) {
-      Entry entry = entries.removeFirst();
-      totalCost -= entry.cost();
-      if (entry.lastIndex() > paceIndex) {
-        long cost =
-            entry.cost()
-                * (entry.lastIndex() - paceIndex)
-                / (entry.lastIndex() - entry.startIndex());
-        entries.addFirst(new Entry(paceIndex, entry.lastIndex(), cost, entry.addedTime()));
-        totalCost += cost;
+    while (!entries.isEmpty() && entries.getFirst().startIndex < paceIndex) {
+      Entry entry = entries.getFirst();
+      totalCost -= entry.cost;
+      if (entry.lastIndex > paceIndex) {
+        entry.cost = entry.cost * (entry.lastIndex - paceIndex) / (entry.lastIndex - entry.startIndex);
+        entry.startIndex = paceIndex;
+        totalCost += entry.cost;
+      } else {
+        entries.removeFirst();
       }
     }
     return previousCost - totalCost;
@@ -49,6 +65,6 @@ public final class CostLedger {
 
   /** Returns the age of the oldest range, in the unit of {@code time}, or 0. */
   long getAge(long time) {
-    return entries.isEmpty() ? 0 : time - entries.getFirst().addedTime();
+    return entries.isEmpty() ? 0 : time - entries.getFirst().addedTime;
   }
 }

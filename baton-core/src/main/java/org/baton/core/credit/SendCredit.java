@@ -85,6 +85,14 @@ public final class SendCredit {
     unaccepted.addRange(run.getFirstSequence(), run.getLastSequence(), cost, credit.paceTicks());
   }
 
+  /** The queued message with {@code sequence} has joined the last sent run. */
+  public void recordExtension(long sequence, int byteCount) {
+    long cost = CostLedger.computeCost(1, byteCount);
+    queuedCount--;
+    queuedCost -= cost;
+    unaccepted.extendLastRange(sequence, cost);
+  }
+
   /** The newly accepted messages are among those from {@code firstIndex} to {@code lastIndex}. */
   public void recordAccepted(long sequence, long firstIndex, long lastIndex) {
     if (timedSequence != 0 && timedSequence <= sequence && timedIndex == 0) {

@@ -228,6 +228,13 @@ public final class InProcessNode {
     }
 
     @Override
+    public void extendEntry(long address, int keptBytes, byte[] bytes, int offset, int length) {
+      ByteBuffer kept = readBody(address, keptBytes);
+      int byteCount = keptBytes + length;
+      writeEntry(address, byteCount, byteCount, body -> body.put(kept).put(bytes, offset, length));
+    }
+
+    @Override
     public long readHeader(long address) {
       return getEntry(address).header();
     }

@@ -7,20 +7,23 @@ final class Layout {
   // The words of the node.
   static final int HEAD = 0;
   static final int DELEGATE_SIGNAL = CACHE_LINE_WORDS;
+  static final int RUN_SIGNAL = DELEGATE_SIGNAL + 1;
   static final int SLOT_COUNT = 2 * CACHE_LINE_WORDS;
   static final int ATTACH_COUNT = SLOT_COUNT + 1;
   static final int LOG_CHUNK_COUNT = SLOT_COUNT + 2;
   private static final int NODE_WORDS = 3 * CACHE_LINE_WORDS;
 
-  // The words of a slot. The delegate polls only the first cache line.
+  // The words of a slot. Those that a sender writes for each message have their own cache line.
   static final int MEMBER_ID = 0;
   static final int HEARTBEAT = 1;
-  static final int REPORT_VERSION = 3;
-  static final int RING_END = 4;
-  static final int RESUME_POSITION = 5;
-  static final int BACKLOG_POSITION = 6;
-  static final int REMOVED_ID = 7;
-  static final int RING_START = CACHE_LINE_WORDS;
+  static final int REPORT_VERSION = 2;
+  static final int RESUME_POSITION = 3;
+  static final int BACKLOG_POSITION = 4;
+  static final int REMOVED_ID = 5;
+  static final int REQUESTS_START = 6;
+  static final int REQUESTS_END = 7;
+  static final int RUNS_START = CACHE_LINE_WORDS;
+  static final int RUNS_END = RUNS_START + 1;
   static final int PINS = 2 * CACHE_LINE_WORDS;
   static final int STATES = 3 * CACHE_LINE_WORDS;
   static final int STATE_WORDS = CACHE_LINE_WORDS;
@@ -30,9 +33,10 @@ final class Layout {
   static final int CHUNK_TAGS = NODE_WORDS + NodeRegion.MAX_SLOT_COUNT * SLOT_WORDS;
   static final int WORD_COUNT = CHUNK_TAGS + MAX_CHUNK_COUNT;
 
-  // The data of a slot: its ring, and two reports.
+  // The data of a slot: its two rings, and two reports.
   static final int ENTRY_HEADER_BYTES = Long.BYTES;
   static final int RING_BYTES = 4 << 20;
+  static final int REQUEST_RING_BYTES = RING_BYTES / 8;
   static final int REPORT_ENTRY_BYTES = 32 << 10;
   static final int SLOT_DATA_BYTES = RING_BYTES + 2 * REPORT_ENTRY_BYTES;
 

@@ -1,5 +1,6 @@
 package org.baton.core.memory;
 
+import java.util.function.Predicate;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -165,14 +166,20 @@ public final class LogWriter extends LogView {
   }
 
   /**
-   * Removes the oldest message of {@code sender}, and returns a copy that the caller releases.
-   * Returns null if there is none, or if this writer is deposed.
+   * Seals a {@code ring} of {@code sender}, and passes copies of its messages to {@code handler},
+   * which releases them, until that returns false. A deposed writer gets none.
    */
-  public @Nullable ByteBuf pollMessage(MemberSlot sender, ByteBufAllocator bufferAllocator) {
-    MessageRing ring = sender.getRing();
+  public void drainRing(
+      MemberSlot sender,
+      MessageRing ring,
+      ByteBufAllocator bufferAllocator,
+      Predicate<ByteBuf> handler) {
     // The end is read first, so a message for a later term or from a later owner is never taken.
-    long ringEnd = ring.getEnd();
-    return isDeposed() || !sender.isOwner() ? null : ring.poll(ringEnd, bufferAllocator);
+    long ringEnd = ring.seal();
+    ByteBuf message;
+    do {
+      message = isDeposed() || !sender.isOwner() ? null : ring.poll(ringEnd, bufferAllocator);
+    } while (message != null && handler.test(message));
   }
 
   /**

@@ -13,17 +13,33 @@ public final class MemberSlot {
   private final NodeRegion region;
   private final int slotIndex;
   private final long memberId;
-  private final MessageRing ring;
+  private final MessageRing requestRing;
+  private final MessageRing runRing;
 
   MemberSlot(NodeRegion region, int slotIndex, long memberId) {
     this.region = region;
     this.slotIndex = slotIndex;
     this.memberId = memberId;
-    ring = new MessageRing(region, slotIndex);
+    requestRing =
+        createRing(0, Layout.REQUEST_RING_BYTES, Layout.REQUESTS_START, Layout.REQUESTS_END);
+    runRing =
+        createRing(
+            Layout.REQUEST_RING_BYTES,
+            Layout.RING_BYTES - Layout.REQUEST_RING_BYTES,
+            Layout.RUNS_START,
+            Layout.RUNS_END);
   }
 
   public long getMemberId() {
     return memberId;
+  }
+
+  public MessageRing getRequestRing() {
+    return requestRing;
+  }
+
+  public MessageRing getRunRing() {
+    return runRing;
   }
 
   /** Returns false as soon as the member has detached or its process has died. */
@@ -122,7 +138,8 @@ public final class MemberSlot {
     set(Layout.RESUME_POSITION, NodeMemory.NO_POSITION);
     set(Layout.BACKLOG_POSITION, NodeMemory.NO_POSITION);
     set(Layout.REPORT_VERSION, 0);
-    ring.clear();
+    requestRing.clear();
+    runRing.clear();
     for (int index = 0; index < Pin.COUNT_PER_SLOT; index++) {
       new Pin(region, slotIndex, index).setStart(Pin.UNUSED);
     }
@@ -132,12 +149,17 @@ public final class MemberSlot {
     return get(Layout.MEMBER_ID) == memberId;
   }
 
-  MessageRing getRing() {
-    return ring;
-  }
-
   void set(int field, long value) {
     region.setWord(Layout.getSlotWord(slotIndex, field), value);
+  }
+
+  private MessageRing createRing(int offset, int capacityBytes, int startField, int endField) {
+    return new MessageRing(
+        region,
+        Layout.getSlotAddress(slotIndex) + offset,
+        capacityBytes,
+        Layout.getSlotWord(slotIndex, startField),
+        Layout.getSlotWord(slotIndex, endField));
   }
 
   private long getReportAddress(long version) {

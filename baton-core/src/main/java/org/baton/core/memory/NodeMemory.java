@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeMemory implements AutoCloseable {
   public static final long NO_POSITION = -1;
-  public static final int MAX_MESSAGE_BYTES = MessageRing.MAX_MESSAGE_BYTES;
   public static final int MAX_REPORT_BYTES = MemberSlot.MAX_REPORT_BYTES;
 
   private static final long INITIAL_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
@@ -238,13 +237,22 @@ public final class NodeMemory implements AutoCloseable {
     }
   }
 
-  /**
-   * Queues a message of at most {@link #MAX_MESSAGE_BYTES} for the delegate, or returns false if
-   * the ring is full. Messages arrive in order, and at most once. A message is lost only to the
-   * holder of a term that ends after this call began.
-   */
-  public synchronized boolean offerMessage(int byteCount, Consumer<ByteBuffer> body) {
-    return !closed && self.getRing().offer(byteCount, body);
+  /** Returns this member's slot, which is the only one to whose rings it may write. */
+  public MemberSlot getOwnSlot() {
+    return self;
+  }
+
+  /** Signals the delegate, unless it will look at the rings of runs anyway. */
+  public void signalRuns() {
+    if (region.getWord(Layout.RUN_SIGNAL) == 0
+        && region.compareAndSetWord(Layout.RUN_SIGNAL, 0, 1)) {
+      signalDelegate();
+    }
+  }
+
+  /** Makes the next {@link #signalRuns} signal. The delegate then looks at the rings once more. */
+  public void awaitRunSignal() {
+    region.setWord(Layout.RUN_SIGNAL, 0);
   }
 
   /** Wakes the delegate's node thread, unless an earlier signal has not been polled yet. */
@@ -264,6 +272,8 @@ public final class NodeMemory implements AutoCloseable {
   public synchronized void close() {
     if (!closed) {
       closed = true;
+      self.getRequestRing().close();
+      self.getRunRing().close();
       region.stopThread();
       closeRegionIfUnused();
     }

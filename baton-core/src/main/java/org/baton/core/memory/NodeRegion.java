@@ -54,6 +54,12 @@ public interface NodeRegion {
   /** Writes an entry to allocated memory. {@code body} gets a buffer of {@code byteCount} bytes. */
   void writeEntry(long address, long header, int byteCount, Consumer<ByteBuffer> body);
 
+  /**
+   * Replaces what follows the first {@code keptBytes} of an entry's body, and sets its header to the
+   * new size. Another member may be reading the kept bytes.
+   */
+  void extendEntry(long address, int keptBytes, byte[] bytes, int offset, int length);
+
   long readHeader(long address);
 
   /** Returns a big-endian view, which must not be written. */

@@ -1,5 +1,6 @@
 package org.baton.core.service;
 
+import org.baton.core.block.SealedRun;
 import java.util.List;
 import java.util.Optional;
 import org.baton.core.slot.Position;
@@ -50,6 +51,12 @@ public interface NodeMembers {
    * Until the slot is decided, {@link Events#onAcknowledged} reports any higher count.
    */
   int countAcknowledgements(Position slot);
+
+  /**
+   * Takes what the followers have sent, within the turn's budget. The caller releases the runs.
+   * Unless there are none, the caller must ask again, because the followers do not signal meanwhile.
+   */
+  List<SealedRun> takeFollowerRuns();
 
   /** The notifications. */
   interface Events {

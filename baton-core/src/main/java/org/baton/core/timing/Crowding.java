@@ -16,8 +16,4 @@ public record Crowding(int membersPerCore) {
     return membersPerCore * MICROSECONDS.toNanos(3300);
   }
 
-  /** Returns the least time between two turns that followers cause on their delegate. */
-  public long getSignalIntervalNanos() {
-    return membersPerCore * MICROSECONDS.toNanos(250);
-  }
 }

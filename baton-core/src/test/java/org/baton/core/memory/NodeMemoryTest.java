@@ -262,6 +262,31 @@ class NodeMemoryTest {
   }
 
   @Test
+  void sealBetweenTheCopyAndTheCommitOfAnExtensionExcludesIt() {
+    List<Runnable> steps = new ArrayList<>();
+    NodeThread thread =
+        new NodeThread() {
+          @Override
+          public void onWritten(int byteCount) {
+            steps.forEach(Runnable::run);
+          }
+        };
+    MessageRing ring = node.attach(1, 3, thread).getOwnSlot().getRunRing();
+    MemberSlot sender = requireNonNull(first.findMember(3));
+    ring.offer(1, true, body -> body.put((byte) 1));
+    assertThat(ring.tryExtend(new byte[] {0, 2}, 1, 1)).isTrue();
+
+    steps.add(sender.getRunRing()::seal);
+    assertThat(ring.tryExtend(new byte[] {3}, 0, 1)).isFalse();
+    steps.clear();
+    ring.offer(1, false, body -> body.put((byte) 3));
+
+    assertThat(ring.tryExtend(new byte[] {4}, 0, 1)).isFalse();
+    assertThat(pollMessage(writer, sender)).containsExactly(1, 2);
+    assertThat(pollMessage(writer, sender)).containsExactly(3);
+  }
+
+  @Test
   void nextOwnerOfASlotIsNotMistakenForThePreviousOne() {
     MemberSlot previous = requireNonNull(first.findMember(2));
     second.publishReport(new byte[] {1});
@@ -280,7 +305,7 @@ class NodeMemoryTest {
     assertThat(next.readReport()).isNull();
     assertThat(pollMessage(writer, next)).isNull();
     third.publishReport(new byte[] {3});
-    third.offerMessage(0, _ -> {});
+    third.getOwnSlot().getRunRing().offer(0, false, _ -> {});
     assertThat(previous.isAlive()).isFalse();
     assertThat(previous.hasRunSince(-1)).isFalse();
     assertThat(previous.readReport()).isNull();
@@ -292,17 +317,21 @@ class NodeMemoryTest {
   }
 
   private boolean offerMessage(byte[] message) {
-    return second.offerMessage(message.length, body -> body.put(message));
+    return second.getOwnSlot().getRunRing().offer(message.length, true, body -> body.put(message));
   }
 
   private static byte @Nullable [] pollMessage(LogWriter consumer, MemberSlot sender) {
-    ByteBuf message = consumer.pollMessage(sender, UnpooledByteBufAllocator.DEFAULT);
-    if (message == null) {
-      return null;
-    }
-    byte[] bytes = ByteBufUtil.getBytes(message);
-    message.release();
-    return bytes;
+    List<byte[]> messages = new ArrayList<>();
+    consumer.drainRing(
+        sender,
+        sender.getRunRing(),
+        UnpooledByteBufAllocator.DEFAULT,
+        message -> {
+          messages.add(ByteBufUtil.getBytes(message));
+          message.release();
+          return false;
+        });
+    return messages.isEmpty() ? null : messages.getFirst();
   }
 
   private static void appendAndTruncate(LogWriter target, int recordCount) {

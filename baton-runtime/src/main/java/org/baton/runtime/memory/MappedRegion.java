@@ -151,6 +151,13 @@ final class MappedRegion implements NodeRegion {
   }
 
   @Override
+  public void extendEntry(long address, int keptBytes, byte[] bytes, int offset, int length) {
+    VarHandle.storeStoreFence();
+    writableData.putBytes(address + Long.BYTES + keptBytes, bytes, offset, length);
+    writableData.putLong(address, (long) keptBytes + length);
+  }
+
+  @Override
   public long readHeader(long address) {
     return readableData.getLong(address);
   }
@@ -245,6 +252,10 @@ final class MappedRegion implements NodeRegion {
 
     void putLong(long address, long value) {
       getWindow(address).putLong(getOffset(address), value);
+    }
+
+    void putBytes(long address, byte[] bytes, int offset, int length) {
+      getWindow(address).put(getOffset(address), bytes, offset, length);
     }
 
     ByteBuffer slice(long address, int byteCount) {

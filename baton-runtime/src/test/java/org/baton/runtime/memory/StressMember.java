@@ -1,5 +1,6 @@
 package org.baton.runtime.memory;
 
+import org.baton.core.memory.MessageRing;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -82,10 +83,24 @@ final class StressMember {
         }
       }
       readRecords();
-      memory.offerMessage(drawSize(50_000), body -> fillBody(body, memberId));
+      offerParts(memory.getOwnSlot().getRunRing());
       byte[] report = new byte[drawSize(20_000)];
       fillBody(ByteBuffer.wrap(report), memberId);
       memory.publishReport(report);
+    }
+  }
+
+  /** Offers a message of parts, each of which has its length and a checksum. */
+  private void offerParts(MessageRing ring) {
+    for (int count = random.nextInt(1, 20); count > 0; count--) {
+      int byteCount = drawSize(5000);
+      ByteBuffer part = ByteBuffer.allocate(Integer.BYTES + byteCount).putInt(0, byteCount);
+      fillBody(part.slice(Integer.BYTES, byteCount), memberId);
+      byte[] bytes = new byte[part.capacity()];
+      part.get(bytes);
+      if (!ring.tryExtend(bytes, 0, bytes.length)) {
+        ring.offer(bytes.length, true, body -> body.put(bytes));
+      }
     }
   }
 
@@ -105,13 +120,16 @@ final class StressMember {
   }
 
   private void verifySlot(LogWriter log, MemberSlot member) {
-    for (int count = 0; count < 4; count++) {
-      ByteBuf message = log.pollMessage(member, allocator);
-      if (message != null) {
-        verifyBody(message.nioBuffer(), member.getMemberId());
-        message.release();
-      }
-    }
+    log.drainRing(
+        member,
+        member.getRunRing(),
+        allocator,
+        message -> {
+          while (message.isReadable()) {
+            verifyBody(message.readSlice(message.readInt()).nioBuffer(), member.getMemberId());
+          }
+          return message.release();
+        });
     byte[] report = member.readReport();
     if (report != null) {
       verifyBody(ByteBuffer.wrap(report), member.getMemberId());

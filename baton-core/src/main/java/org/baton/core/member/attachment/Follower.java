@@ -69,17 +69,18 @@ public final class Follower {
   // Guarded by this object, which either thread may hold for as long as modules run.
   private final StreamDecoder decoder;
 
-  // Confined to the node thread.
   private final RunForwarder forwarder;
+
+  // Confined to the node thread.
   private final ReportCodec reportCodec = new ReportCodec();
   private MemberReport.Details reportedDetails = MemberReport.Details.INITIAL;
   private long idleNanos;
   private long pollNanos;
+  private long signalNanos;
 
   private final Queue<RawRecord> rawRecords = new ConcurrentLinkedQueue<>();
   private final LogPins pins;
   private final AtomicBoolean isHandedOver = new AtomicBoolean();
-  private final AtomicBoolean needsSignal = new AtomicBoolean();
   private volatile long fetchedNanos;
 
   private volatile boolean hasReadStream;
@@ -107,8 +108,8 @@ public final class Follower {
     this.fetchedNanos = platform.nanoTime();
     this.pollNanos = fetchedNanos;
     this.seenNanos = fetchedNanos;
-    this.forwarder =
-        new RunForwarder(port.sendQueue(), this::offerRun, platform.getCrowding(), fetchedNanos);
+    this.signalNanos = fetchedNanos;
+    this.forwarder = new RunForwarder(port.sendQueue(), memory);
   }
 
   /** Tells whether a delegate has published to this member, which therefore misses no admission. */
@@ -122,7 +123,6 @@ public final class Follower {
 
   /** Runs on the node thread, and returns the time until it must run again. */
   public long poll() {
-    long term = memory.getState().term();
     long previousNanos = pollNanos;
     long previousEnd = readPosition;
     pollNanos = platform.nanoTime();
@@ -139,11 +139,18 @@ public final class Follower {
       if (!isHandedOver.get()) {
         consumeOnNodeThread();
       }
-      timeoutNanos = Math.min(timeoutNanos, forwardRuns(term));
+      if (forwarder.isRetryDue() && !forwarder.forwardRuns()) {
+        timeoutNanos = TimingConfig.DEFAULT.getBatchDelayNanos();
+      }
       timeoutNanos = hasUnfetchedRecords && !isHandedOver.get() ? 0 : timeoutNanos;
     }
     publishReport();
-    if (needsSignal.getAndSet(false)) {
+    // A deposed delegate may have taken the signal for the ring's runs.
+    if (!suspended
+        && (isOverrun
+            || (pollNanos - signalNanos >= POLL_INTERVAL_NANOS
+                && !memory.getOwnSlot().getRunRing().isEmpty()))) {
+      signalNanos = pollNanos;
       memory.signalDelegate();
     }
     return timeoutNanos;
@@ -179,14 +186,13 @@ public final class Follower {
     if (request instanceof NodeRequest.ReportChanged) {
       memory.wakeNodeThread();
     } else {
-      RingMessages.offerRequest(memory, request);
-      memory.signalDelegate();
+      RingMessages.submitRequest(memory, request);
     }
   }
 
   /** Thread-safe. */
   public void onSendQueued() {
-    if (!forwarder.isPollScheduled()) {
+    if (!forwarder.forwardRuns()) {
       memory.wakeNodeThread();
     }
   }
@@ -196,6 +202,7 @@ public final class Follower {
    * Called on the protocol thread. Returns false if this member has stopped reading.
    */
   public boolean suspend() {
+    forwarder.setSuspended(true);
     while (!suspended) {
       synchronized (reader) {
         if (!fetchRecords()) {
@@ -210,6 +217,7 @@ public final class Follower {
 
   /** Continues after this member's last commit. */
   public void resume() {
+    forwarder.setSuspended(false);
     suspended = false;
     memory.wakeNodeThread();
   }
@@ -279,9 +287,6 @@ public final class Follower {
         fetchedNanos = hasUnfetchedRecords ? seenNanos : nowNanos;
         seenEnd = publishedEnd;
         seenNanos = nowNanos;
-      }
-      if (isOverrun) {
-        needsSignal.set(true);
       }
       return true;
     }
@@ -410,24 +415,9 @@ public final class Follower {
     if (!report.details().equals(reportedDetails)) {
       reportedDetails = report.details();
       if (!suspended) {
-        RingMessages.offerRequest(memory, new NodeRequest.ReportChanged());
-        needsSignal.set(true);
+        RingMessages.submitRequest(memory, new NodeRequest.ReportChanged());
       }
     }
-  }
-
-  /** A delegate does not read its own ring, so no run may enter it after {@link #suspend}. */
-  private long forwardRuns(long term) {
-    synchronized (reader) {
-      return suspended
-          ? Long.MAX_VALUE
-          : forwarder.forwardRuns(term, consumer.getExecutedPosition().lastIndex(), pollNanos);
-    }
-  }
-
-  private boolean offerRun(SealedRun run) {
-    needsSignal.set(true);
-    return RingMessages.offerRun(memory, run);
   }
 
   private ByteBuffer readRecord(long position) {

@@ -7,7 +7,6 @@ import java.util.function.LongSupplier;
 import org.baton.api.ArchiveMember;
 import org.baton.core.latency.LatencyHistogram;
 import org.baton.core.member.diagnostics.MessageTap;
-import org.baton.core.member.diagnostics.SendLatencyRecorder;
 import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.service.DurabilityGate;
@@ -26,7 +25,6 @@ public final class DurableOutput implements DurabilityGate.Output {
   private final DeliveryQueue deliveryQueue;
   private final StatusPublisher status;
   private final AcceptanceMonitor acceptanceMonitor;
-  private final SendLatencyRecorder sendLatencies;
   private final List<MessageTap> taps = new CopyOnWriteArrayList<>();
   private final List<ExecutedSlot> slots = new ArrayList<>();
   private final MemoryHistory memoryHistory;
@@ -47,17 +45,11 @@ public final class DurableOutput implements DurabilityGate.Output {
     this.deliveryQueue = deliveryQueue;
     this.status = status;
     this.acceptanceMonitor = new AcceptanceMonitor(clock);
-    this.sendLatencies = new SendLatencyRecorder(clock);
   }
 
   /** Thread-safe. */
   public AcceptanceMonitor getAcceptanceMonitor() {
     return acceptanceMonitor;
-  }
-
-  /** Thread-safe. */
-  public LatencyHistogram getSendLatencies() {
-    return sendLatencies.getHistogram();
   }
 
   /** Thread-safe. */
@@ -75,7 +67,7 @@ public final class DurableOutput implements DurabilityGate.Output {
   /** Notes the time of the sends since the last call. */
   void recordSends() {
     long lastSequence = sendQueue.peekLastSequence();
-    sendLatencies.recordQueued(lastSequence);
+    sendQueue.getLatencyRecorder().endBatch();
     acceptanceMonitor.recordSends(lastSequence, sendQueue.getAcceptedSequence());
   }
 
@@ -135,7 +127,6 @@ public final class DurableOutput implements DurabilityGate.Output {
 
   @Override
   public void onAccepted(long sequence, long firstIndex, long lastIndex) {
-    sendLatencies.recordAccepted(sequence);
     sendQueue.acceptUpTo(sequence, firstIndex, lastIndex);
   }
 

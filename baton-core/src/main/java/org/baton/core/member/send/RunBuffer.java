@@ -1,5 +1,6 @@
 package org.baton.core.member.send;
 
+import org.baton.core.memory.MessageRing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.baton.core.credit.CostLedger.computeCost;
 
@@ -50,7 +51,8 @@ final class RunBuffer {
                 <= maxCost);
       }
 
-      var run = new SealedRun(senderId, firstSequence, messageCount, bytes.slice(head, byteCount));
+      ByteBuffer messages = bytes.slice(head, bytes.capacity() - head).limit(byteCount);
+      var run = new SealedRun(senderId, firstSequence, messageCount, messages);
       head += byteCount;
       untakenCount -= messageCount;
       runCount++;
@@ -163,6 +165,28 @@ final class RunBuffer {
       run.markFull();
     }
     return run;
+  }
+
+  /**
+   * Moves the only untaken message into the last taken run, if it is next to that, and if {@code
+   * ring} adds it to its copy of the run.
+   */
+  @SuppressWarnings("ByteBufferBackingArray") // A chunk wraps a whole array.
+  boolean tryExtendLastRun(MessageRing ring) {
+    TakenRun last = takenRuns.peekLast();
+    Chunk chunk = openChunks.getLast();
+    int byteCount = chunk.getUntakenBytes();
+    if (last == null
+        || !last.chunk().equals(chunk)
+        || chunk.untakenCount != 1
+        || !ring.tryExtend(chunk.bytes.array(), chunk.head, byteCount)) {
+      return false;
+    }
+    last.run().addMessage(byteCount);
+    chunk.head += byteCount;
+    chunk.untakenCount = 0;
+    takenSequence++;
+    return true;
   }
 
   void repeatTakenRuns() {

@@ -1,75 +1,78 @@
 package org.baton.core.member.send;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import java.util.function.Predicate;
 import org.baton.core.block.SealedRun;
-import org.baton.core.timing.Crowding;
+import org.baton.core.memory.MessageRing;
+import org.baton.core.memory.NodeMemory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a follower's runs into its ring, on the node thread. While slots wake that thread often, a
- * send waits for the next one, which saves a wake-up and makes runs longer.
+ * Copies a follower's runs into its ring, on the thread that sends or that applies a credit. The
+ * last run stays open, and grows until the delegate takes it. So a quiet sender's message is
+ * available at once, and a busy sender has one run in each batch of its node.
+ *
+ * <p>Thread-safe: the lock of the queue guards it.
  */
 public final class RunForwarder {
-  /** So many messages between two wake-ups show traffic that will cause another soon. */
-  private static final int MIN_BUSY_MESSAGE_COUNT = 32;
-
-  private static final long MAX_SEND_DELAY_NANOS = MILLISECONDS.toNanos(25);
-  private static final long FULL_RING_DELAY_NANOS = MILLISECONDS.toNanos(2);
-
   private final SendQueue queue;
-  private final Predicate<SealedRun> ring;
-  private final long maxSendDelayNanos;
-  private final long minSendDelayNanos;
-  private volatile boolean isPollScheduled;
-  private @Nullable SealedRun refusedRun;
-  private long term;
-  private long executedIndex;
-  private long executionNanos;
-  private long pollDeadlineNanos;
+  private final NodeMemory memory;
+  private final MessageRing ring;
+  private volatile @Nullable SealedRun refusedRun;
+  private volatile long term;
+  private boolean suspended;
 
-  /** {@code ring} takes a run, or returns false if it is full. */
-  public RunForwarder(
-      SendQueue queue, Predicate<SealedRun> ring, Crowding crowding, long nowNanos) {
-    maxSendDelayNanos = MAX_SEND_DELAY_NANOS + 8 * crowding.getSlotIntervalNanos();
-    minSendDelayNanos = 4 * crowding.getSlotIntervalNanos();
+  public RunForwarder(SendQueue queue, NodeMemory memory) {
     this.queue = queue;
-    this.ring = ring;
-    executionNanos = nowNanos;
-    pollDeadlineNanos = nowNanos;
+    this.memory = memory;
+    ring = memory.getOwnSlot().getRunRing();
   }
 
-  /** Tells whether a send needs no wake-up of the node thread. Thread-safe. */
-  public boolean isPollScheduled() {
-    return isPollScheduled;
-  }
-
-  /** Forwards what the credit allows, and returns the longest time until the next call. */
-  public long forwardRuns(long currentTerm, long currentIndex, long nowNanos) {
-    if (currentTerm != term) {
-      term = currentTerm;
-      refusedRun = null;
-      queue.repeatUnacceptedRuns();
-    }
-    if (currentIndex > executedIndex) {
-      long delayNanos = 2 * (nowNanos - executionNanos);
-      if (currentIndex - executedIndex >= MIN_BUSY_MESSAGE_COUNT
-          && delayNanos <= maxSendDelayNanos) {
-        pollDeadlineNanos = nowNanos + Math.max(delayNanos, minSendDelayNanos);
+  /** Forwards what the credit allows. Returns false if the ring is full, and a retry is needed. */
+  public boolean forwardRuns() {
+    boolean hasForwarded = false;
+    SealedRun run;
+    synchronized (queue) {
+      if (suspended) {
+        return true;
       }
-      executedIndex = currentIndex;
-      executionNanos = nowNanos;
+      long currentTerm = memory.getState().term();
+      if (currentTerm != term) {
+        term = currentTerm;
+        refusedRun = null;
+        queue.repeatUnacceptedRuns();
+      }
+      run = refusedRun == null ? queue.pollRun() : refusedRun;
+      for (; run != null && (run.isReleased() || tryOfferRun(run)); run = queue.pollRun()) {
+        hasForwarded = true;
+      }
+      refusedRun = run;
     }
-    isPollScheduled = pollDeadlineNanos - nowNanos > 0;
-    SealedRun run = refusedRun == null ? queue.pollRun() : refusedRun;
-    while (run != null && (run.isReleased() || ring.test(run))) {
-      run = queue.pollRun();
+    if (hasForwarded) {
+      memory.signalRuns();
     }
-    refusedRun = run;
-    if (run != null) {
-      return FULL_RING_DELAY_NANOS;
+    return run == null;
+  }
+
+  /** Tells whether {@link #forwardRuns} has work of which the queue does not notify. */
+  public boolean isRetryDue() {
+    return refusedRun != null || memory.getState().term() != term;
+  }
+
+  /** A delegate does not read its own ring, so no run may enter it meanwhile. */
+  public void setSuspended(boolean value) {
+    synchronized (queue) {
+      suspended = value;
+      refusedRun = null;
+      queue.setOpenRing(null);
     }
-    return isPollScheduled ? pollDeadlineNanos - nowNanos : Long.MAX_VALUE;
+  }
+
+  /** A repeated run counts as full. It must not grow, because a node may have it already. */
+  private boolean tryOfferRun(SealedRun run) {
+    boolean isOpen = !run.isFull();
+    if (!ring.offer(run.getEncodedByteCount(), isOpen, run::writeTo)) {
+      return false;
+    }
+    queue.setOpenRing(isOpen ? ring : null);
+    return true;
   }
 }

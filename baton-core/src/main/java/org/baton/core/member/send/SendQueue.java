@@ -1,5 +1,7 @@
 package org.baton.core.member.send;
 
+import org.baton.core.memory.MessageRing;
+import org.baton.core.credit.CostLedger;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.nio.ByteBuffer;
@@ -26,7 +28,7 @@ import org.baton.core.state.Command;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers this member's messages, and holds them until the protocol thread takes them in runs.
+ * Numbers this member's messages, and holds them until they are accepted. The node gets them in runs.
  *
  * <p>A send runs on a thread of the application, which may catch an {@link Error} and continue. So
  * a send that throws has either changed nothing, or has failed the queue: see {@link
@@ -61,6 +63,11 @@ public final class SendQueue implements SendPort {
 
   private final long[] refusalCounts = new long[Refusal.values().length];
 
+  private final SendLatencyRecorder latencies;
+
+  /** Its open message is the last run that was taken. */
+  private @Nullable MessageRing openRing;
+
   private CompletableFuture<String> deadlock = new CompletableFuture<>();
   private long unacceptedBytes;
   private long lastSequence;
@@ -92,6 +99,7 @@ public final class SendQueue implements SendPort {
     this.clock = clock;
     this.runs = new RunBuffer(senderId, clock.getAsLong());
     this.callbackWaits = new CallbackWaits(credit, clock);
+    this.latencies = new SendLatencyRecorder(clock);
     this.resultExecutor = resultExecutor;
     this.threadRole = threadRole;
     this.wakeConsumer = wakeConsumer;
@@ -162,6 +170,10 @@ public final class SendQueue implements SendPort {
         if (role == ThreadRole.DELIVERY) {
           callbackWaits.recordCallbackSend(sequence);
         }
+        boolean isTaken = tryExtendOpenRun(sequence, SealedRun.LENGTH_BYTES + length);
+        wasIdle = consumerIdle && !isTaken;
+        consumerIdle &= isTaken;
+        latencies.recordSend(sequence, wasIdle);
       } catch (Throwable thrown) {
         // With a full heap or stack, only an assignment is certain to succeed.
         failure = thrown;
@@ -169,8 +181,6 @@ public final class SendQueue implements SendPort {
       }
       lastSequence = sequence;
       unacceptedBytes += SealedRun.LENGTH_BYTES + length;
-      wasIdle = consumerIdle;
-      consumerIdle = false;
     }
     if (wasIdle) {
       try {
@@ -181,6 +191,30 @@ public final class SendQueue implements SendPort {
       }
     }
     return sequence;
+  }
+
+  /** A message that is sampled, or that needs more than the plain credit, starts a run. */
+  private boolean tryExtendOpenRun(long sequence, int byteCount) {
+    if (openRing == null
+        || credit.isPaceStalled()
+        || credit.getAvailableCost() < CostLedger.computeCost(1, byteCount)
+        || tracer.hasSampleIn(sequence, sequence)
+        || !runs.tryExtendLastRun(openRing)) {
+      return false;
+    }
+    takenSequence = sequence;
+    credit.recordExtension(sequence, byteCount);
+    return true;
+  }
+
+  /** The last result of {@link #pollRun} is the open message of {@code ring}, which sends extend. */
+  synchronized void setOpenRing(@Nullable MessageRing ring) {
+    openRing = ring;
+  }
+
+  /** Thread-safe. */
+  public SendLatencyRecorder getLatencyRecorder() {
+    return latencies;
   }
 
   /**
@@ -210,7 +244,12 @@ public final class SendQueue implements SendPort {
       }
     }
     if (isExempt) {
-      wakeConsumer.run();
+      try {
+        wakeConsumer.run();
+      } catch (Throwable thrown) {
+        failure = thrown;
+        throw thrown;
+      }
     }
     return nextDeadlock;
   }
@@ -276,6 +315,7 @@ public final class SendQueue implements SendPort {
       isWaitingForCredit = !consumerIdle;
     } else {
       run.setSampled(tracer.hasSampleIn(run.getFirstSequence(), run.getLastSequence()));
+      openRing = null;
       callbackWaits.recordRun(run);
       takenSequence = run.getLastSequence();
       credit.recordSent(run, clock.getAsLong());
@@ -285,6 +325,7 @@ public final class SendQueue implements SendPort {
 
   /** Makes {@link #pollRun} return the unaccepted runs again, for the delegate of a new term. */
   public synchronized void repeatUnacceptedRuns() {
+    openRing = null;
     runs.repeatTakenRuns();
   }
 
@@ -351,6 +392,7 @@ public final class SendQueue implements SendPort {
   private void recordAccepted(long sequence, long firstIndex, long lastIndex) {
     callbackWaits.recordAcceptance(acceptedSequence);
     acceptedSequence = sequence;
+    latencies.recordAccepted(sequence);
     unacceptedBytes -= runs.releaseRuns(sequence);
     credit.recordAccepted(sequence, firstIndex, lastIndex);
     runs.trimFreeChunks(clock.getAsLong());

@@ -152,12 +152,6 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     consecutiveBypassCount = 0;
   }
 
-  /** Takes ownership of a follower's run. */
-  public void addRun(SealedRun run) {
-    unsentRuns.add(run);
-    scheduleSend();
-  }
-
   /** Sends what the members have queued, as soon as the next batch is due. */
   public void scheduleSend() {
     timer.scheduleIfIdle(pacer.getDelayNanos(clock.getNanos()));
@@ -348,6 +342,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     if (!canSend) {
       return;
     }
+    boolean hasFollowerRuns = unsentRuns.addAll(members.takeFollowerRuns());
     SealedRun ownRun = ownSends.pollRun();
     while (ownRun != null && unsentRuns.add(ownRun) && ownRun.isFull()) {
       ownRun = ownSends.pollRun();
@@ -355,7 +350,9 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     while (!unsentRuns.isEmpty()) {
       sendBatch();
     }
-    if (ownRun != null) {
+    if (hasFollowerRuns) {
+      timer.schedule(pacer.getDelayNanos(clock.getNanos()));
+    } else if (ownRun != null) {
       // Polling again later costs one wake-up. An empty poll now would cost two.
       timer.schedule(Math.max(pacer.getDelayNanos(clock.getNanos()), 2 * batchIntervalNanos));
     }

@@ -1,5 +1,7 @@
 package org.baton.core.node.stream;
 
+import java.util.ArrayList;
+import org.baton.core.memory.MessageRing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.HashSet;
@@ -74,26 +76,53 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
     context.provide(NodeMembers.SERVICE, this);
   }
 
-  /**
-   * Reads what the followers have written, one message of each in turn, within the turn's budget.
-   * {@code runHandler} takes ownership of each run.
-   */
-  public void pollFollowers(Consumer<SealedRun> runHandler) {
-    boolean hasMessages;
-    do {
-      hasMessages = false;
-      for (FollowerEntry follower : followers.values()) {
-        long memberId = follower.slot.getMemberId();
-        ByteBuf message = nodeLog.getWriter().pollMessage(follower.slot, allocator);
-        if (message != null) {
-          hasMessages = true;
-          RingMessages.dispatch(
-              memberId, message, runHandler, request -> acceptRequest(memberId, request));
-        }
+  /** Handles the followers' requests, within the turn's budget and at least one of each. */
+  public void pollRequests() {
+    for (FollowerEntry follower : followers.values()) {
+      MemberSlot slot = follower.slot;
+      drainRing(
+          slot,
+          slot.getRequestRing(),
+          message -> acceptRequest(slot.getMemberId(), RingMessages.decodeRequest(message)));
+      if (local.turnBudget().isExhausted() && !slot.getRequestRing().isEmpty() && slot.isAlive()) {
+        nodeLog.getMemory().signalDelegate();
       }
-    } while (hasMessages && !local.turnBudget().isExhausted());
-    if (hasMessages) {
-      nodeLog.getMemory().signalDelegate();
+    }
+  }
+
+  @Override
+  public List<SealedRun> takeFollowerRuns() {
+    List<SealedRun> runs = new ArrayList<>();
+    takeRunsInto(runs);
+    if (runs.isEmpty() && !followers.isEmpty()) {
+      nodeLog.getMemory().awaitRunSignal();
+      takeRunsInto(runs);
+    }
+    return runs;
+  }
+
+  private void takeRunsInto(List<SealedRun> runs) {
+    for (FollowerEntry follower : followers.values()) {
+      MemberSlot slot = follower.slot;
+      drainRing(
+          slot,
+          slot.getRunRing(),
+          message -> runs.add(SealedRun.readFrom(slot.getMemberId(), message)));
+    }
+  }
+
+  private void drainRing(MemberSlot sender, MessageRing ring, Consumer<ByteBuf> handler) {
+    if (!ring.isEmpty()) {
+      nodeLog
+          .getWriter()
+          .drainRing(
+              sender,
+              ring,
+              allocator,
+              message -> {
+                handler.accept(message);
+                return !local.turnBudget().isExhausted();
+              });
     }
   }
 

@@ -1,4 +1,4 @@
-package org.baton.core.member.diagnostics;
+package org.baton.core.member.send;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,9 +13,11 @@ class SendLatencyRecorderTest {
 
   @Test
   void weighsBatchesByTheirMessagesWhenAcceptanceSplitsThem() {
-    recorder.recordQueued(90);
+    recorder.recordSend(1, false);
     nowMillis = 5;
-    recorder.recordQueued(100);
+    recorder.recordSend(90, false);
+    recorder.endBatch();
+    recorder.recordSend(91, false);
     nowMillis = 9;
     recorder.recordAccepted(98);
     nowMillis = 405;
@@ -29,11 +31,12 @@ class SendLatencyRecorderTest {
 
   @Test
   void anIntervalHasOnlyItsOwnMessages() {
+    recorder.recordSend(1, true);
     recorder.recordAccepted(1000);
     LatencyHistogram before = recorder.getHistogram();
     assertThat(before.subtract(before).estimateQuantileMillis(0.5)).isEmpty();
 
-    recorder.recordQueued(1001);
+    recorder.recordSend(1001, true);
     nowMillis = 60_000;
     recorder.recordAccepted(1001);
     assertThat(recorder.getHistogram().subtract(before).estimateQuantileMillis(0.5))
