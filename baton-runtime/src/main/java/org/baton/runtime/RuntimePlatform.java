@@ -1,5 +1,6 @@
 package org.baton.runtime;
 
+import org.baton.runtime.memory.DeliveryThread;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -40,7 +41,7 @@ final class RuntimePlatform implements Platform {
   private static final Logger LOG = PlainTextLogger.getLogger(RuntimePlatform.class);
   private static final Duration DISK_CLOSE_TIMEOUT = Duration.ofSeconds(3);
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
-  private static final ScopedValue<RuntimePlatform> DELIVERING = ScopedValue.newInstance();
+
 
   /** A hand-off to a worker costs both threads about as much as decompressing this much. */
   private static final int MIN_OFFLOADED_BYTES = 8 << 10;
@@ -58,7 +59,7 @@ final class RuntimePlatform implements Platform {
   private final ModuleLoader moduleLoader;
   private final ProtocolLoop protocolLoop;
   private final RandomGenerator random;
-  private final ThreadPoolExecutor deliveryExecutor;
+  private final DeliveryThread deliveryThread;
   private final ResultExecutor resultExecutor;
   private final ThreadPoolExecutor backgroundExecutor;
   private final ThreadPoolExecutor codecExecutor;
@@ -76,26 +77,19 @@ final class RuntimePlatform implements Platform {
     this.network = network;
     this.moduleLoader = moduleLoader;
     this.protocolLoop = loop;
+    deliveryThread =
+        new DeliveryThread(
+            priorities.createFactory(
+                createThreadBuilder("delivery", self).daemon(false),
+                ThreadPriorities.Role.DELIVERY));
     nodeDirectory =
         new NodeDirectory(
             sharedMemoryDirectory,
             maxLogBytes,
             self.id(),
             priorities.createFactory(
-                createThreadBuilder("node", self).daemon(), ThreadPriorities.Role.NODE));
+                createThreadBuilder("node", self).daemon(), ThreadPriorities.Role.NODE), deliveryThread);
     random = new SplittableRandom(self.id());
-    ThreadFactory deliveryThreads =
-        priorities.createFactory(
-            createThreadBuilder("delivery", self).daemon(false), ThreadPriorities.Role.DELIVERY);
-    // With a core size of 0, every task passes through the queue, so none can overtake another.
-    deliveryExecutor =
-        new ThreadPoolExecutor(
-            0,
-            1,
-            Long.MAX_VALUE,
-            NANOSECONDS,
-            new LinkedBlockingQueue<>(),
-            task -> deliveryThreads.newThread(() -> ScopedValue.where(DELIVERING, this).run(task)));
     resultExecutor =
         new ResultExecutor(createThreadBuilder("result", self).daemon(false).factory());
     // Unbounded, because a snapshot or a class initializer that blocks must not delay other work.
@@ -133,7 +127,7 @@ final class RuntimePlatform implements Platform {
    * Called after the last callback. Until then one thread runs them all, for thread-confined state.
    */
   void releaseDeliveryThread() {
-    deliveryExecutor.setKeepAliveTime(1, MILLISECONDS);
+    deliveryThread.release();
   }
 
   ThreadPriorities getThreadPriorities() {
@@ -142,7 +136,7 @@ final class RuntimePlatform implements Platform {
 
   @Override
   public ThreadRole getCurrentThreadRole() {
-    if (DELIVERING.isBound() && DELIVERING.get() == this) {
+    if (deliveryThread.isCurrentThread()) {
       return ThreadRole.DELIVERY;
     }
     return resultExecutor.isCurrentThread() ? ThreadRole.RESULT : ThreadRole.OTHER;
@@ -190,7 +184,7 @@ final class RuntimePlatform implements Platform {
 
   @Override
   public Executor getDeliveryExecutor() {
-    return deliveryExecutor;
+    return deliveryThread;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.core.member.attachment.DeliveryHooks;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -235,6 +236,9 @@ final class Attachment {
           term ->
               lifecycle.executeOnProtocolThread(() -> delegation.takeOver(opened, current, term));
       var trigger = new TakeoverTrigger(opened, local.self().id(), takeOver);
+      var hooks = new DeliveryHooks(opened, current, lifecycle::runGuarded);
+      port.deliveryQueue().setActivityListener(hooks);
+      opened.setDeliveryTask(hooks::readLogIfWoken);
       opened.setNodeThreadTask(() -> runNodeThread(opened, current, trigger));
     }
   }

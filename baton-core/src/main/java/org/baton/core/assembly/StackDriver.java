@@ -65,7 +65,7 @@ final class StackDriver implements Network.Receiver {
         new MemberPort(
             this::createReport,
             sendQueue,
-            deliveryQueue.getBacklog(),
+            deliveryQueue,
             () -> getModules().library());
     this.modules = MemberModules.install(local, deliveryQueue, output, status, port, lifecycle);
     this.stack = modules.stack();

@@ -28,6 +28,11 @@ public final class InProcessNode {
 
     default void stop() {}
 
+    /** See {@link NodeRegion#setDeliveryTask}. */
+    default void setDeliveryTask(Runnable task) {}
+
+    default void wakeDeliveryThread() {}
+
     default boolean isWaiting() {
       return false;
     }
@@ -292,10 +297,16 @@ public final class InProcessNode {
     }
 
     @Override
-    public void wakeOtherThreads(int slotCount) {
+    public void setDeliveryTask(Runnable task) {
+      thread.setDeliveryTask(task);
+    }
+
+    @Override
+    public void wakeOtherDeliveryThreads(int slotCount) {
       for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
-        if (slotIndex != ownSlotIndex) {
-          wakeThread(slotIndex);
+        Region region = findRegion(slotIndex);
+        if (slotIndex != ownSlotIndex && region != null && region.isThreadRunning) {
+          region.thread.wakeDeliveryThread();
         }
       }
     }

@@ -13,17 +13,20 @@ final class Layout {
   static final int LOG_CHUNK_COUNT = SLOT_COUNT + 2;
   private static final int NODE_WORDS = 3 * CACHE_LINE_WORDS;
 
-  // The words of a slot. Those that a sender writes for each message have their own cache line.
+  // The words of a slot. A sender writes to the second cache line for each message.
   static final int MEMBER_ID = 0;
   static final int HEARTBEAT = 1;
   static final int REPORT_VERSION = 2;
   static final int RESUME_POSITION = 3;
   static final int BACKLOG_POSITION = 4;
   static final int REMOVED_ID = 5;
-  static final int REQUESTS_START = 6;
-  static final int REQUESTS_END = 7;
+  static final int WAKE_UP_TIME = 6;
+  static final int IS_DELIVERING = 7;
   static final int RUNS_START = CACHE_LINE_WORDS;
   static final int RUNS_END = RUNS_START + 1;
+  static final int REQUESTS_START = RUNS_START + 2;
+  static final int REQUESTS_END = RUNS_START + 3;
+  static final int WAKE_UP_DELAY = RUNS_START + 4;
   static final int PINS = 2 * CACHE_LINE_WORDS;
   static final int STATES = 3 * CACHE_LINE_WORDS;
   static final int STATE_WORDS = CACHE_LINE_WORDS;

@@ -191,7 +191,10 @@ public final class LogWriter extends LogView {
     return true;
   }
 
-  /** Wakes the node threads of all other members, with one system call for every 32. */
+  /**
+   * Wakes one thread of each other member: its delivery thread, with one system call for every 32,
+   * or its node thread during a callback.
+   */
   public void wakeFollowers() {
     memory.wakeOtherMembers();
   }
@@ -200,7 +203,7 @@ public final class LogWriter extends LogView {
   public void resign() {
     NodeState state = head.state();
     memory.publish(head, state.withDelegate(state.term(), 0), head.lastSegmentAddress());
-    wakeFollowers();
+    memory.listMembers().forEach(MemberSlot::wakeNodeThread);
   }
 
   /**

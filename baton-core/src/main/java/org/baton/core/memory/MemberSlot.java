@@ -67,6 +67,14 @@ public final class MemberSlot {
     region.wakeThread(slotIndex);
   }
 
+  /**
+   * Returns how long the member took to read the log after its last wake-up, or how long it is
+   * taking now if that is longer.
+   */
+  public long getWakeUpDelayNanos() {
+    return Math.max(get(Layout.WAKE_UP_DELAY), getPendingWakeUpNanos());
+  }
+
   /** See {@link NodeRegion#isThreadWaiting}. */
   public boolean isWaiting() {
     return region.isThreadWaiting(slotIndex) && isAlive();
@@ -138,11 +146,33 @@ public final class MemberSlot {
     set(Layout.RESUME_POSITION, NodeMemory.NO_POSITION);
     set(Layout.BACKLOG_POSITION, NodeMemory.NO_POSITION);
     set(Layout.REPORT_VERSION, 0);
+    set(Layout.WAKE_UP_TIME, 0);
+    set(Layout.WAKE_UP_DELAY, 0);
+    set(Layout.IS_DELIVERING, 0);
     requestRing.clear();
     runRing.clear();
     for (int index = 0; index < Pin.COUNT_PER_SLOT; index++) {
       new Pin(region, slotIndex, index).setStart(Pin.UNUSED);
     }
+  }
+
+  /** Precedes the wake-up of the delivery threads, which would miss one that is in a callback. */
+  void announceWakeUp(long hostNanos) {
+    if (!isWakeUpPending()) {
+      set(Layout.WAKE_UP_TIME, hostNanos | 1);
+    }
+    if (get(Layout.IS_DELIVERING) != 0) {
+      wakeNodeThread();
+    }
+  }
+
+  boolean isWakeUpPending() {
+    return get(Layout.WAKE_UP_TIME) != 0;
+  }
+
+  long getPendingWakeUpNanos() {
+    long timeNanos = get(Layout.WAKE_UP_TIME);
+    return timeNanos == 0 ? 0 : Math.max(region.getHostNanos() - timeNanos, 0);
   }
 
   boolean isOwner() {

@@ -148,6 +148,32 @@ public final class NodeMemory implements AutoCloseable {
     wakeNodeThread();
   }
 
+  /** See {@link NodeRegion#setDeliveryTask}. */
+  public void setDeliveryTask(Runnable deliveryTask) {
+    region.setDeliveryTask(deliveryTask);
+  }
+
+  /**
+   * While this is true, {@link LogWriter#wakeFollowers} wakes the node thread. A member that sets
+   * it then checks {@link #isWakeUpPending}, so one of its threads reads the log.
+   */
+  public void setDelivering(boolean isDelivering) {
+    setOwnWord(Layout.IS_DELIVERING, isDelivering ? 1 : 0);
+  }
+
+  /** Returns true from {@link LogWriter#wakeFollowers} until {@link #answerWakeUp}. */
+  public boolean isWakeUpPending() {
+    return self.isWakeUpPending();
+  }
+
+  /** Precedes a reading of the log. */
+  public synchronized void answerWakeUp() {
+    if (!closed && self.isWakeUpPending()) {
+      self.set(Layout.WAKE_UP_DELAY, self.getPendingWakeUpNanos());
+      self.set(Layout.WAKE_UP_TIME, 0);
+    }
+  }
+
   /** Without heartbeats, this member appears paused although its node thread runs. */
   public void setHeartbeatEnabled(boolean enabled) {
     isHeartbeatEnabled = enabled;
@@ -293,7 +319,13 @@ public final class NodeMemory implements AutoCloseable {
   }
 
   void wakeOtherMembers() {
-    region.wakeOtherThreads(getSlotCount());
+    long hostNanos = region.getHostNanos();
+    for (MemberSlot member : listMembers()) {
+      if (member.getMemberId() != self.getMemberId()) {
+        member.announceWakeUp(hostNanos);
+      }
+    }
+    region.wakeOtherDeliveryThreads(getSlotCount());
   }
 
   synchronized void closePin(Pin pin) {

@@ -90,8 +90,14 @@ public interface NodeRegion {
 
   void wakeThread(int slotIndex);
 
-  /** Wakes the node threads of all other slots below {@code slotCount}. */
-  void wakeOtherThreads(int slotCount);
+  /**
+   * Makes this member's delivery thread run {@code task} between its other tasks, after each {@link
+   * #wakeOtherDeliveryThreads} until {@link #stopThread}. Runs may be spurious.
+   */
+  void setDeliveryTask(Runnable task);
+
+  /** Wakes the delivery threads of all other slots below {@code slotCount}. */
+  void wakeOtherDeliveryThreads(int slotCount);
 
   /** Frees the slot. Words stay readable. */
   void close();

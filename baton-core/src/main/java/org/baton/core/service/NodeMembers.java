@@ -58,6 +58,12 @@ public interface NodeMembers {
    */
   List<SealedRun> takeFollowerRuns();
 
+  /**
+   * Returns the median time that the followers take to read the log after a wake-up, or 0 if there
+   * are none. It grows when they wait for CPUs.
+   */
+  long getWakeUpNanos();
+
   /** The notifications. */
   interface Events {
     void onRequest(long memberId, NodeRequest request);

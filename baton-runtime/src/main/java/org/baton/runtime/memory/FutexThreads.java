@@ -1,5 +1,6 @@
 package org.baton.runtime.memory;
 
+import org.jspecify.annotations.Nullable;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -18,15 +19,18 @@ import java.util.function.LongSupplier;
 import org.baton.core.memory.NodeRegion;
 
 /**
- * This member's node thread, and its access to those of the others.
+ * This member's node thread, and its access to the node threads and delivery threads of the others.
  *
- * <p>Each slot has a futex on which its thread waits. Each slot also has a robust futex with its
+ * <p>Each node thread has its own futex. The delivery threads of 32 slots share one, with one bit of
+ * its mask each, so one call wakes one thread or many. Each slot also has a robust futex with its
  * thread's id, which the kernel clears when the thread dies. That takes a millisecond, whereas a
  * file lock is released only after the heap is unmapped.
  */
 final class FutexThreads {
   private static final int CACHE_LINE_BYTES = 64;
-  private static final int THREAD_IDS_OFFSET = NodeRegion.MAX_SLOT_COUNT * CACHE_LINE_BYTES;
+  private static final int DELIVERY_FUTEXES_OFFSET = NodeRegion.MAX_SLOT_COUNT * CACHE_LINE_BYTES;
+  private static final int THREAD_IDS_OFFSET =
+      DELIVERY_FUTEXES_OFFSET + NodeRegion.MAX_SLOT_COUNT / Integer.SIZE * CACHE_LINE_BYTES;
   static final int BYTES = THREAD_IDS_OFFSET + NodeRegion.MAX_SLOT_COUNT * Integer.BYTES;
 
   private static final int FUTEX_TID_MASK = 0x3FFF_FFFF;
@@ -37,9 +41,12 @@ final class FutexThreads {
 
   private final ByteBuffer memory;
   private final long address;
+  private final DeliveryThread deliveryThread;
   private volatile boolean stopped;
+  private volatile DeliveryThread.@Nullable Source deliverySource;
 
-  FutexThreads(MemorySegment segment) {
+  FutexThreads(MemorySegment segment, DeliveryThread deliveryThread) {
+    this.deliveryThread = deliveryThread;
     memory = segment.asByteBuffer();
     address = segment.address();
   }
@@ -55,6 +62,7 @@ final class FutexThreads {
 
   void stop(int slotIndex) {
     stopped = true;
+    deliveryThread.removeSource(deliverySource);
     INTS.setVolatile(memory, getThreadIdOffset(slotIndex), 0);
     wake(slotIndex);
   }
@@ -68,16 +76,44 @@ final class FutexThreads {
   }
 
   void wake(int slotIndex) {
-    int _ = (int) INTS.getAndAdd(memory, getFutexOffset(slotIndex), 1);
-    Linux.wakeFutex(address + getFutexOffset(slotIndex), ~0);
+    wakeFutex(getFutexOffset(slotIndex), ~0);
   }
 
-  void wakeAllExcept(int ownSlotIndex, int slotCount) {
-    for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
-      if (slotIndex != ownSlotIndex) {
-        wake(slotIndex);
-      }
+  void setDeliveryTask(int slotIndex, Runnable task) {
+    int offset = getDeliveryFutexOffset(slotIndex);
+    var source =
+        new DeliveryThread.Source() {
+          @Override
+          public int poll() {
+            int wakeCount = (int) INTS.getVolatile(memory, offset);
+            task.run();
+            return wakeCount;
+          }
+
+          @Override
+          public void await(int wakeCount) {
+            Linux.waitOnFutex(address + offset, wakeCount, getMask(slotIndex), MemorySegment.NULL);
+          }
+
+          @Override
+          public void wake() {
+            wakeFutex(offset, getMask(slotIndex));
+          }
+        };
+    deliverySource = source;
+    deliveryThread.setSource(source);
+  }
+
+  void wakeOtherDeliveryThreads(int ownSlotIndex, int slotCount) {
+    for (int first = 0; first < slotCount && slotCount > 1; first += Integer.SIZE) {
+      int offset = getDeliveryFutexOffset(first);
+      wakeFutex(offset, offset == getDeliveryFutexOffset(ownSlotIndex) ? ~getMask(ownSlotIndex) : ~0);
     }
+  }
+
+  private void wakeFutex(int offset, int mask) {
+    int _ = (int) INTS.getAndAdd(memory, offset, 1);
+    Linux.wakeFutex(address + offset, mask);
   }
 
   private void runThread(
@@ -132,6 +168,14 @@ final class FutexThreads {
 
   private static int getFutexOffset(int slotIndex) {
     return slotIndex * CACHE_LINE_BYTES;
+  }
+
+  private static int getDeliveryFutexOffset(int slotIndex) {
+    return DELIVERY_FUTEXES_OFFSET + slotIndex / Integer.SIZE * CACHE_LINE_BYTES;
+  }
+
+  private static int getMask(int slotIndex) {
+    return 1 << (slotIndex % Integer.SIZE);
   }
 
   private static int getThreadIdOffset(int slotIndex) {

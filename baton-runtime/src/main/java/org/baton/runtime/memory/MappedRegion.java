@@ -44,7 +44,7 @@ final class MappedRegion implements NodeRegion {
   private int ownSlotIndex;
 
   /** Takes ownership of {@code file}. */
-  MappedRegion(NodeFile file, long maxLogBytes, ThreadFactory threadFactory) throws IOException {
+  MappedRegion(NodeFile file, long maxLogBytes, ThreadFactory threadFactory, DeliveryThread deliveryThread) throws IOException {
     this.file = file;
     this.maxLogBytes = maxLogBytes;
     this.threadFactory = threadFactory;
@@ -54,7 +54,7 @@ final class MappedRegion implements NodeRegion {
       }
 
       MemorySegment header = file.map(READ_WRITE, 0, DATA_OFFSET);
-      threads = new FutexThreads(header.asSlice(0, FutexThreads.BYTES));
+      threads = new FutexThreads(header.asSlice(0, FutexThreads.BYTES), deliveryThread);
       words = header.asSlice(FutexThreads.BYTES, WORDS_BYTES).asByteBuffer();
       writableData = new Mapping(file.map(READ_WRITE, DATA_OFFSET, DATA_BYTES));
       readableData = new Mapping(file.map(READ_ONLY, DATA_OFFSET, DATA_BYTES));
@@ -208,8 +208,13 @@ final class MappedRegion implements NodeRegion {
   }
 
   @Override
-  public void wakeOtherThreads(int slotCount) {
-    threads.wakeAllExcept(ownSlotIndex, slotCount);
+  public void setDeliveryTask(Runnable task) {
+    threads.setDeliveryTask(ownSlotIndex, task);
+  }
+
+  @Override
+  public void wakeOtherDeliveryThreads(int slotCount) {
+    threads.wakeOtherDeliveryThreads(ownSlotIndex, slotCount);
   }
 
   @Override

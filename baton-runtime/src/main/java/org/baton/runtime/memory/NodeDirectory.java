@@ -36,16 +36,18 @@ public final class NodeDirectory implements AutoCloseable {
   private final long maxLogBytes;
   private final long memberId;
   private final ThreadFactory threadFactory;
+  private final DeliveryThread deliveryThread;
   private final List<NodeMemory> attachments = new ArrayList<>();
   private boolean closed;
 
   /** Without a {@code directory}, the member's node is private. */
   public NodeDirectory(
-      Optional<Path> directory, long maxLogBytes, long memberId, ThreadFactory threadFactory) {
+      Optional<Path> directory, long maxLogBytes, long memberId, ThreadFactory threadFactory, DeliveryThread deliveryThread) {
     this.directory = directory.filter(_ -> Linux.IS_AVAILABLE);
     this.maxLogBytes = maxLogBytes;
     this.memberId = memberId;
     this.threadFactory = threadFactory;
+    this.deliveryThread = deliveryThread;
   }
 
   /**
@@ -98,7 +100,7 @@ public final class NodeDirectory implements AutoCloseable {
       try {
         deleteAbandoned(directory.get());
         MappedRegion region =
-            new MappedRegion(NodeFile.create(getPath(memberId)), maxLogBytes, threadFactory);
+            new MappedRegion(NodeFile.create(getPath(memberId)), maxLogBytes, threadFactory, deliveryThread);
         return register(NodeMemory.attach(region, memberId, memberId));
       } catch (IOException e) {
         logPrivateNode(directory.get(), e);
@@ -112,7 +114,7 @@ public final class NodeDirectory implements AutoCloseable {
     if (directory.isPresent()) {
       try {
         MappedRegion region =
-            new MappedRegion(NodeFile.open(getPath(nodeId)), maxLogBytes, threadFactory);
+            new MappedRegion(NodeFile.open(getPath(nodeId)), maxLogBytes, threadFactory, deliveryThread);
         if (NodeMemory.isAttachable(region)) {
           return Optional.of(register(NodeMemory.attach(region, nodeId, memberId)));
         }

@@ -1,5 +1,6 @@
 package org.baton.runtime.memory;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -107,7 +108,7 @@ class NodeDirectoryTest {
     assertThat(creator.getLogCapacityBytes()).isZero();
     members.add(
         new NodeDirectory(
-            Optional.of(directory), 24 << 20, 2, Thread.ofPlatform().daemon().factory()));
+            Optional.of(directory), 24 << 20, 2, Thread.ofPlatform().daemon().factory(), new DeliveryThread(Thread.ofPlatform().daemon().factory())));
 
     assertThat(members.getLast().attachToNode(1)).isPresent();
     assertThat(addMember().attachToNode(1)).isPresent();
@@ -115,19 +116,26 @@ class NodeDirectoryTest {
     assertThat(creator.getLogCapacityBytes()).isEqualTo(24 << 20);
   }
 
-  @Test
-  void writerWakesEveryFollower() throws InterruptedException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writerWakesTheThreadOfEachFollowerThatIsFree(boolean isDelivering) throws InterruptedException {
     LogWriter writer = requireNonNull(addMember().createNode().tryTakeOver(0));
     List<CountDownLatch> readRecords = new ArrayList<>();
     for (int i = 0; i < 40; i++) {
       NodeMemory follower = addMember().attachToNode(1).orElseThrow();
       CountDownLatch hasRun = new CountDownLatch(1);
       CountDownLatch hasRead = new CountDownLatch(1);
-      follower.setNodeThreadTask(
-          () -> {
-            (follower.getState().end() == 0 ? hasRun : hasRead).countDown();
-            return Long.MAX_VALUE;
-          });
+      Runnable task = () -> (follower.getState().end() == 0 ? hasRun : hasRead).countDown();
+      follower.setDelivering(isDelivering);
+      if (isDelivering) {
+        follower.setNodeThreadTask(
+            () -> {
+              task.run();
+              return Long.MAX_VALUE;
+            });
+      } else {
+        follower.setDeliveryTask(task);
+      }
       assertThat(hasRun.await(30, SECONDS)).isTrue();
       readRecords.add(hasRead);
     }
@@ -216,7 +224,7 @@ class NodeDirectoryTest {
             Optional.of(directory),
             NodeRegion.DEFAULT_LOG_BYTES,
             members.size() + 1L,
-            Thread.ofPlatform().daemon().factory()));
+            Thread.ofPlatform().daemon().factory(), new DeliveryThread(Thread.ofPlatform().daemon().factory())));
     return members.getLast();
   }
 

@@ -67,7 +67,7 @@ final class StressMember {
             Optional.of(Path.of(arguments[0])),
             NodeRegion.DEFAULT_LOG_BYTES,
             memberId,
-            threads.factory());
+            threads.factory(), new DeliveryThread(Thread.ofPlatform().daemon().factory()));
     threads.start(new StressMember(nodes.attachToNode(NODE_ID).orElseThrow(), memberId)::runSteps);
     System.in.readAllBytes();
   }

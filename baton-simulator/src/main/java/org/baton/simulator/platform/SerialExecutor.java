@@ -56,6 +56,10 @@ public final class SerialExecutor implements Executor {
     scheduleRun();
   }
 
+  boolean isBlocked() {
+    return suspensionCount > 0 || busyUntilNanos > events.getNanos();
+  }
+
   void stop() {
     stopped = true;
     tasks.clear();
@@ -81,6 +85,6 @@ public final class SerialExecutor implements Executor {
   }
 
   private boolean canRunTask() {
-    return !tasks.isEmpty() && suspensionCount == 0 && busyUntilNanos <= events.getNanos();
+    return !tasks.isEmpty() && !isBlocked();
   }
 }

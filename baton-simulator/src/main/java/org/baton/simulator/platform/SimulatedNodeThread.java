@@ -12,7 +12,9 @@ final class SimulatedNodeThread implements InProcessNode.NodeThread {
   private final SerialExecutor thread;
   private final SimulatedProcess process;
   private @Nullable LongSupplier task;
+  private @Nullable Runnable deliveryTask;
   private boolean isWoken;
+  private boolean isDeliveryThreadWoken;
   private long runCount;
 
   SimulatedNodeThread(EventQueue events, SerialExecutor thread, SimulatedProcess process) {
@@ -38,6 +40,30 @@ final class SimulatedNodeThread implements InProcessNode.NodeThread {
   @Override
   public void stop() {
     task = null;
+  }
+
+  @Override
+  public void setDeliveryTask(Runnable newTask) {
+    deliveryTask = newTask;
+  }
+
+  /** A fault can block an idle delivery thread, which stands for one that is in a callback. */
+  @Override
+  public void wakeDeliveryThread() {
+    Runnable current = deliveryTask;
+    SerialExecutor deliveryThread = process.getDeliveryExecutor();
+    if (deliveryThread.isBlocked()) {
+      wake();
+    } else if (!isDeliveryThreadWoken && current != null) {
+      isDeliveryThreadWoken = true;
+      deliveryThread.execute(
+          () -> {
+            isDeliveryThreadWoken = false;
+            if (task != null) {
+              current.run();
+            }
+          });
+    }
   }
 
   @Override

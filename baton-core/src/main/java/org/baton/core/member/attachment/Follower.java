@@ -26,7 +26,7 @@ import org.baton.core.state.GroupState;
 import org.baton.core.timing.TimingConfig;
 
 /**
- * A member's reading and writing of its node's memory, on the node thread.
+ * A member's reading and writing of its node's memory, on its delivery thread or its node thread.
  *
  * <p>Hundreds of followers may share a machine, and a wake-up of the protocol thread costs more
  * than a slot's messages. That thread therefore gets only the records for which modules must run.
@@ -38,6 +38,9 @@ import org.baton.core.timing.TimingConfig;
  */
 public final class Follower {
   private static final long POLL_INTERVAL_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
+
+  /** Half of the interval in which the leader turns the reports into a credit. */
+  private static final long REPORT_INTERVAL_NANOS = 2 * TimingConfig.DEFAULT.getBatchDelayNanos();
 
   /** A member that lags fetches, and so pins, one of this many parts of the log at a time. */
   private static final int FETCHES_PER_LOG = 32;
@@ -71,9 +74,13 @@ public final class Follower {
 
   private final RunForwarder forwarder;
 
-  // Confined to the node thread.
+  // Guarded by reportCodec.
   private final ReportCodec reportCodec = new ReportCodec();
   private MemberReport.Details reportedDetails = MemberReport.Details.INITIAL;
+  private volatile long reportNanos;
+
+  // Confined to the node thread.
+  private long polledPosition;
   private long idleNanos;
   private long pollNanos;
   private long signalNanos;
@@ -109,6 +116,8 @@ public final class Follower {
     this.pollNanos = fetchedNanos;
     this.seenNanos = fetchedNanos;
     this.signalNanos = fetchedNanos;
+    this.reportNanos = fetchedNanos;
+    this.polledPosition = readPosition;
     this.forwarder = new RunForwarder(port.sendQueue(), memory);
   }
 
@@ -124,27 +133,19 @@ public final class Follower {
   /** Runs on the node thread, and returns the time until it must run again. */
   public long poll() {
     long previousNanos = pollNanos;
-    long previousEnd = readPosition;
     pollNanos = platform.nanoTime();
-    fetchRecords();
+    long timeoutNanos = readLog();
     idleNanos =
-        readPosition > previousEnd
+        readPosition > polledPosition
             ? 0
             : idleNanos + Math.min(pollNanos - previousNanos, POLL_INTERVAL_NANOS);
-    long timeoutNanos = POLL_INTERVAL_NANOS;
-    if (!suspended) {
-      if (idleNanos > TimingConfig.DEFAULT.getMaxHealthySilenceNanos() && !consumer.hasEntered()) {
-        platform.getProtocolExecutor().execute(onNodeSilent);
-      }
-      if (!isHandedOver.get()) {
-        consumeOnNodeThread();
-      }
-      if (forwarder.isRetryDue() && !forwarder.forwardRuns()) {
-        timeoutNanos = TimingConfig.DEFAULT.getBatchDelayNanos();
-      }
-      timeoutNanos = hasUnfetchedRecords && !isHandedOver.get() ? 0 : timeoutNanos;
+    polledPosition = readPosition;
+    if (!suspended
+        && idleNanos > TimingConfig.DEFAULT.getMaxHealthySilenceNanos()
+        && !consumer.hasEntered()) {
+      platform.getProtocolExecutor().execute(onNodeSilent);
     }
-    publishReport();
+    publishReport(pollNanos);
     // A deposed delegate may have taken the signal for the ring's runs.
     if (!suspended
         && (isOverrun
@@ -156,8 +157,39 @@ public final class Follower {
     return timeoutNanos;
   }
 
+  /** Leaves any further work to the node thread, because a callback may follow. */
+  void readOnDeliveryThread() {
+    if (readLog() < POLL_INTERVAL_NANOS || isOverrun) {
+      memory.wakeNodeThread();
+    }
+  }
+
+  void publishReportIfDue() {
+    long nowNanos = platform.nanoTime();
+    if (nowNanos - reportNanos >= REPORT_INTERVAL_NANOS) {
+      publishReport(nowNanos);
+    }
+  }
+
+  /** Returns the time until it must run again. */
+  private long readLog() {
+    memory.answerWakeUp();
+    fetchRecords();
+    if (suspended) {
+      return POLL_INTERVAL_NANOS;
+    }
+    if (!isHandedOver.get()) {
+      consumeWithoutModules();
+    }
+    boolean isRingFull = forwarder.isRetryDue() && !forwarder.forwardRuns();
+    if (hasUnfetchedRecords && !isHandedOver.get()) {
+      return 0;
+    }
+    return isRingFull ? TimingConfig.DEFAULT.getBatchDelayNanos() : POLL_INTERVAL_NANOS;
+  }
+
   /**
-   * Applies the records that the node thread has handed over, within {@code budget} and at least
+   * Applies the records that another thread has handed over, within {@code budget} and at least
    * one. {@link #endHandover} follows.
    */
   public synchronized void consumeOnProtocolThread(TurnBudget budget) {
@@ -338,7 +370,10 @@ public final class Follower {
     }
   }
 
-  private synchronized void consumeOnNodeThread() {
+  private synchronized void consumeWithoutModules() {
+    if (isHandedOver.get()) {
+      return;
+    }
     boolean wasStateDurable = consumer.isStateDurable();
     consumer.beginBatch();
     boolean isComplete =
@@ -405,17 +440,20 @@ public final class Follower {
   }
 
   /** Also releases the records that the application has consumed or dropped. */
-  private void publishReport() {
-    long overrunSlot = pins.releaseRecords(port.backlog().getReleasedSlot());
-    if (overrunSlot > 0) {
-      port.backlog().dropSlots(overrunSlot);
-    }
-    MemberReport report = port.report().get();
-    memory.publishReport(reportCodec.encode(report));
-    if (!report.details().equals(reportedDetails)) {
-      reportedDetails = report.details();
-      if (!suspended) {
-        RingMessages.submitRequest(memory, new NodeRequest.ReportChanged());
+  private void publishReport(long nowNanos) {
+    synchronized (reportCodec) {
+      reportNanos = nowNanos;
+      long overrunSlot = pins.releaseRecords(port.backlog().getReleasedSlot());
+      if (overrunSlot > 0) {
+        port.backlog().dropSlots(overrunSlot);
+      }
+      MemberReport report = port.report().get();
+      memory.publishReport(reportCodec.encode(report));
+      if (!report.details().equals(reportedDetails)) {
+        reportedDetails = report.details();
+        if (!suspended) {
+          RingMessages.submitRequest(memory, new NodeRequest.ReportChanged());
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package org.baton.core.member.attachment;
 
+import org.baton.core.member.delivery.DeliveryQueue;
 import java.util.function.Supplier;
 import org.baton.core.member.delivery.SlotBacklog;
 import org.baton.core.member.send.SendQueue;
@@ -10,5 +11,9 @@ import org.baton.core.service.MemberReport;
 public record MemberPort(
     Supplier<MemberReport> report,
     SendQueue sendQueue,
-    SlotBacklog backlog,
-    Supplier<JarLibrary> library) {}
+    DeliveryQueue deliveryQueue,
+    Supplier<JarLibrary> library) {
+  public SlotBacklog backlog() {
+    return deliveryQueue.getBacklog();
+  }
+}

@@ -38,6 +38,15 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
     void onCallbackFailed(Throwable cause);
   }
 
+  /** Runs on the delivery thread, without a lock. */
+  public interface ActivityListener {
+    /** A step may follow, whose callbacks can block. */
+    default void beforeStep() {}
+
+    /** No step is left. */
+    default void onIdle() {}
+  }
+
   private record SnapshotRequest(long minSlot, BiConsumer<Application, SnapshotPosition> task) {}
 
   @FunctionalInterface
@@ -60,6 +69,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   private @Nullable Step restoreStep;
   private @Nullable Step finalStep;
   private volatile boolean running;
+  private volatile ActivityListener activityListener = new ActivityListener() {};
 
   private volatile boolean restored;
   private volatile boolean stopped;
@@ -106,6 +116,10 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
     if (restored) {
       wakeIfIdle();
     }
+  }
+
+  public void setActivityListener(ActivityListener listener) {
+    activityListener = listener;
   }
 
   public SlotBacklog getBacklog() {
@@ -270,8 +284,10 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   private boolean runStep() {
     try {
       snapshotDelay.setTakingSnapshot(false);
+      activityListener.beforeStep();
       Step step = pollStep();
       if (step == null) {
+        activityListener.onIdle();
         return false;
       }
       step.run();

@@ -319,10 +319,6 @@ public final class NodeLog implements BlockLog {
     membersToWake = members;
   }
 
-  boolean isWakeUpPending() {
-    return needsWakeUp;
-  }
-
   void wakeFollowersAfterCommit() {
     needsWakeUp = true;
   }

@@ -1,5 +1,6 @@
 package org.baton.core.node.stream;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import org.baton.core.memory.MessageRing;
 import io.netty.buffer.ByteBuf;
@@ -209,6 +210,19 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
   @Override
   public boolean hasExited(long memberId) {
     return getSilenceNanos(memberId) == Long.MAX_VALUE;
+  }
+
+  @Override
+  public long getWakeUpNanos() {
+    long[] delays = new long[followers.size()];
+    int count = 0;
+    for (FollowerEntry follower : followers.values()) {
+      if (follower.slot.isAlive()) {
+        delays[count++] = follower.slot.getWakeUpDelayNanos();
+      }
+    }
+    Arrays.sort(delays, 0, count);
+    return count == 0 ? 0 : delays[(count - 1) / 2];
   }
 
   @Override

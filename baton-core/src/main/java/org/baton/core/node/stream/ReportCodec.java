@@ -6,7 +6,7 @@ import org.baton.core.service.MemberReport;
 import org.baton.spi.codec.Codec;
 
 /**
- * Encodes or decodes the reports of one member. A follower reports at each wake-up, so the bytes of
+ * Encodes or decodes the reports of one member. A follower reports every few milliseconds, so the bytes of
  * the unchanged {@link MemberReport.Details} are reused.
  */
 public final class ReportCodec {

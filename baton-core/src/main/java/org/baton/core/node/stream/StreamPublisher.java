@@ -41,7 +41,6 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
   private final PeerLiveness liveness;
   private final NodeLog log;
   private final StreamEncoder encoder;
-  private final WakeUpCoalescer wakeUps;
   private final Timer statusTimer;
   private final Timer tickTimer;
   private final Flow flow;
@@ -52,6 +51,8 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
   /** These go last, because the same turn may find further slots durable. */
   private final List<StreamRecord> closingRecords = new ArrayList<>();
 
+  private List<MemberSlot> archivers = List.of();
+  private long durableSlot;
   private long consumedSlot;
   private boolean throttled;
   private boolean isStatusDue;
@@ -61,7 +62,6 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
   public StreamPublisher(ModuleContext context, LocalMember local, NodeLog log) {
     this.log = log;
     this.encoder = new StreamEncoder(log);
-    this.wakeUps = new WakeUpCoalescer(context, log, local.platform().getCrowding());
     this.statusTimer = new Timer(context, () -> isStatusDue = true);
     this.tickTimer = new Timer(context, () -> isTickDue = true);
     this.members = context.require(NodeMembers.SERVICE);
@@ -94,7 +94,11 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
   @Override
   public void onState(GroupState state, Roster roster) {
     hasEntered = true;
-    wakeUps.updateArchivers(state);
+    archivers =
+        log.getMemory().listMembers().stream()
+            .filter(member -> member.getMemberId() != members.getDelegateId())
+            .filter(member -> state.isArchiving(member.getMemberId()))
+            .toList();
     isStatusDue = true;
   }
 
@@ -132,14 +136,31 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
     records.addAll(closingRecords);
     closingRecords.clear();
     if (log.isEnabled() && hasEntered) {
-      records.forEach(encoder::append);
-      wakeUps.scheduleWakeUp(records);
+      for (StreamRecord record : records) {
+        encoder.append(record);
+        scheduleWakeUp(record);
+      }
       // An applicant gives up on a node that publishes nothing.
       statusTimer.scheduleIfIdle(TimingConfig.DEFAULT.getGracePeriodNanos());
     }
     List<StreamRecord> taken = List.copyOf(records);
     records.clear();
     return taken;
+  }
+
+  /** Until a slot is durable, it concerns only the archives, unless it changes the state. */
+  private void scheduleWakeUp(StreamRecord record) {
+    boolean concernsAll = record instanceof StreamRecord.Closed;
+    if (record instanceof StreamRecord.Executed executed) {
+      concernsAll = executed.change().isPresent();
+      log.wakeMembersAfterCommit(archivers);
+    } else if (record instanceof StreamRecord.Durable durable) {
+      concernsAll = durable.slotIndex() > durableSlot;
+      durableSlot = durable.slotIndex();
+    }
+    if (concernsAll) {
+      log.wakeFollowersAfterCommit();
+    }
   }
 
   private List<Long> listLaggardIds() {
