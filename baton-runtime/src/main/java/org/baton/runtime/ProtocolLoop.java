@@ -1,5 +1,7 @@
 package org.baton.runtime;
 
+import org.baton.core.memory.NodeMemory;
+import org.jspecify.annotations.Nullable;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -10,20 +12,32 @@ import org.baton.transport.TcpNetwork;
 
 /**
  * The protocol thread: it waits for I/O, tasks or an alarm, and then runs the stack. There is no
- * separate I/O thread, and a task wakes the thread with a system call only while it is waiting.
+ * separate I/O thread, and a task wakes the thread with a system call only while it sleeps. Within
+ * its {@link PollingBudget}, it polls before it sleeps.
  */
 final class ProtocolLoop implements Executor {
   /** Bounds the tasks between two polls, so that a stream of tasks cannot starve the network. */
   private static final int MAX_TASKS_PER_TURN = 1024;
 
   private final TcpNetwork network;
+  private final CodecExecutor codecs;
+  private final PollingBudget budget;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean waiting = new AtomicBoolean();
 
+  private volatile @Nullable NodeMemory signalSource;
   private volatile boolean stopped;
 
-  ProtocolLoop(TcpNetwork network) {
+  ProtocolLoop(TcpNetwork network, CodecExecutor codecs, PollingBudget budget) {
     this.network = network;
+    this.codecs = codecs;
+    this.budget = budget;
+  }
+
+  /** See {@link org.baton.core.platform.Platform#watchSignals}. */
+  void setSignalSource(@Nullable NodeMemory memory) {
+    setPolling(false);
+    signalSource = memory;
   }
 
   @Override
@@ -73,13 +87,56 @@ final class ProtocolLoop implements Executor {
 
   private void pollNetwork(StackMember member, long delayNanos) {
     try {
-
-      // The flag is set before the queue is read, so a concurrent task is seen or wakes the poll.
-      waiting.set(true);
-      network.poll(tasks.isEmpty() ? delayNanos : 0);
-      waiting.set(false);
+      awaitEvent(delayNanos);
     } catch (Throwable failure) {
       member.fail(failure);
+    }
+  }
+
+  /** Polls the network at least once, and returns when a turn is due. */
+  @SuppressWarnings("ThreadPriorityCheck") // A thread that was woken on this CPU must not wait.
+  private void awaitEvent(long timeoutNanos) {
+    long startNanos = System.nanoTime();
+    long pollNanos = budget.getPollNanos();
+    long elapsedNanos = 0;
+    long codecDelayNanos = codecs.getDelayNanos(startNanos);
+    while (true) {
+      boolean isPolling = elapsedNanos < pollNanos;
+      boolean hasEvent =
+          isPolling
+              ? network.poll(0)
+              : sleep(Math.min(codecDelayNanos, timeoutNanos - elapsedNanos));
+      elapsedNanos = System.nanoTime() - startNanos;
+      if (hasEvent || elapsedNanos >= timeoutNanos || hasRequest()) {
+        break;
+      }
+      codecDelayNanos = codecs.runOverdueTask(startNanos + elapsedNanos);
+      if (isPolling) {
+        Thread.yield();
+      }
+    }
+    budget.recordPoll(Math.min(elapsedNanos, pollNanos));
+  }
+
+  private boolean sleep(long timeoutNanos) {
+    // The flags are set before the requests are read, so a concurrent one is seen or ends the wait.
+    waiting.set(true);
+    setPolling(false);
+    boolean hasEvent = network.poll(hasRequest() ? 0 : timeoutNanos);
+    setPolling(true);
+    waiting.set(false);
+    return hasEvent;
+  }
+
+  private boolean hasRequest() {
+    NodeMemory memory = signalSource;
+    return stopped || !tasks.isEmpty() || (memory != null && memory.isDelegateSignalled());
+  }
+
+  private void setPolling(boolean isPolling) {
+    NodeMemory memory = signalSource;
+    if (memory != null) {
+      memory.setPolling(isPolling);
     }
   }
 }

@@ -43,12 +43,6 @@ final class RuntimePlatform implements Platform {
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
 
 
-  /** A hand-off to a worker costs both threads about as much as decompressing this much. */
-  private static final int MIN_OFFLOADED_BYTES = 8 << 10;
-
-  /** More threads than this would compress faster than one protocol thread can order. */
-  private static final int MAX_CODEC_THREAD_COUNT = 4;
-
   /** bin/member-options sets the property. */
   private static final Crowding CROWDING =
       new Crowding(Integer.getInteger("baton.membersPerCore", 0));
@@ -62,7 +56,8 @@ final class RuntimePlatform implements Platform {
   private final DeliveryThread deliveryThread;
   private final ResultExecutor resultExecutor;
   private final ThreadPoolExecutor backgroundExecutor;
-  private final ThreadPoolExecutor codecExecutor;
+  private final CodecExecutor codecExecutor;
+  private final PollingBudget pollingBudget;
   private final ThreadPriorities priorities = new ThreadPriorities();
 
   RuntimePlatform(
@@ -71,12 +66,10 @@ final class RuntimePlatform implements Platform {
       @Nullable FileDisk disk,
       Optional<Path> sharedMemoryDirectory,
       long maxLogBytes,
-      ModuleLoader moduleLoader,
-      ProtocolLoop loop) {
+      ModuleLoader moduleLoader) {
     this.disk = disk;
     this.network = network;
     this.moduleLoader = moduleLoader;
-    this.protocolLoop = loop;
     deliveryThread =
         new DeliveryThread(
             priorities.createFactory(
@@ -103,17 +96,12 @@ final class RuntimePlatform implements Platform {
             new SynchronousQueue<>(),
             createThreadBuilder("background", self).daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
-    int codecThreadCount =
-        Math.min(Runtime.getRuntime().availableProcessors(), MAX_CODEC_THREAD_COUNT);
     codecExecutor =
-        new ThreadPoolExecutor(
-            codecThreadCount,
-            codecThreadCount,
-            0,
-            SECONDS,
-            new LinkedBlockingQueue<>(),
+        new CodecExecutor(
             createThreadBuilder("codec", self).daemon().factory(),
-            (task, _) -> task.run());
+            Runtime.getRuntime().availableProcessors());
+    pollingBudget = new PollingBudget(backgroundExecutor, PollingBudget::measureHostLoad);
+    protocolLoop = new ProtocolLoop(network, codecExecutor, pollingBudget);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // A thread would inherit the priority of its creator.
@@ -168,6 +156,16 @@ final class RuntimePlatform implements Platform {
   }
 
   @Override
+  public void watchSignals(@Nullable NodeMemory memory) {
+    protocolLoop.setSignalSource(memory);
+  }
+
+  @Override
+  public void recordNodeDeliveries(long deliveryCount) {
+    pollingBudget.recordDeliveries(deliveryCount);
+  }
+
+  @Override
   public Network getNetwork() {
     return network;
   }
@@ -178,7 +176,7 @@ final class RuntimePlatform implements Platform {
   }
 
   @Override
-  public Executor getProtocolExecutor() {
+  public ProtocolLoop getProtocolExecutor() {
     return protocolLoop;
   }
 
@@ -199,9 +197,7 @@ final class RuntimePlatform implements Platform {
 
   @Override
   public Executor getCodecExecutor(int byteCount) {
-    return byteCount < MIN_OFFLOADED_BYTES || codecExecutor.getCorePoolSize() == 1
-        ? Runnable::run
-        : codecExecutor;
+    return codecExecutor.selectExecutor(byteCount);
   }
 
   @Override
@@ -238,7 +234,7 @@ final class RuntimePlatform implements Platform {
   public void shutDown() {
     protocolLoop.stop();
     backgroundExecutor.shutdown();
-    codecExecutor.shutdown();
+    codecExecutor.shutDown();
     resultExecutor.stopIdleThreads();
     nodeDirectory.close();
     network.close();

@@ -149,6 +149,7 @@ public final class MemberSlot {
     set(Layout.WAKE_UP_TIME, 0);
     set(Layout.WAKE_UP_DELAY, 0);
     set(Layout.IS_DELIVERING, 0);
+    set(Layout.IS_POLLING, 0);
     requestRing.clear();
     runRing.clear();
     for (int index = 0; index < Pin.COUNT_PER_SLOT; index++) {

@@ -281,11 +281,19 @@ public final class NodeMemory implements AutoCloseable {
     region.setWord(Layout.RUN_SIGNAL, 0);
   }
 
-  /** Wakes the delegate's node thread, unless an earlier signal has not been polled yet. */
+  /** Wakes the delegate's node thread, unless an earlier signal has not been polled yet, or the delegate is polling. */
   public void signalDelegate() {
     if (!isDelegateSignalled() && region.compareAndSetWord(Layout.DELEGATE_SIGNAL, 0, 1)) {
-      region.wakeThread(Head.readPublisherSlot(region));
+      int delegateIndex = Head.readPublisherSlot(region);
+      if (region.getWord(Layout.getSlotWord(delegateIndex, Layout.IS_POLLING)) == 0) {
+        region.wakeThread(delegateIndex);
+      }
     }
+  }
+
+  /** While this is true, this member checks {@link #isDelegateSignalled} before it sleeps. */
+  public void setPolling(boolean isPolling) {
+    setOwnWord(Layout.IS_POLLING, isPolling ? 1 : 0);
   }
 
   /** Returns true from {@link #signalDelegate} until {@link LogWriter#pollSignal}. */

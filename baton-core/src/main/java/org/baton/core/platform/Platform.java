@@ -1,5 +1,6 @@
 package org.baton.core.platform;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
 import java.util.Optional;
@@ -55,6 +56,15 @@ public interface Platform {
 
   /** Tells whether this member is its node's delegate, whose threads other members wait for. */
   default void setDelegate(boolean isDelegate) {}
+
+  /** The node of this delegate has published messages, counted once for each of its members. */
+  default void recordNodeDeliveries(long deliveryCount) {}
+
+  /**
+   * Lets the protocol thread, which calls this, watch for its followers' signals while it is awake.
+   * Null ends that. See {@link NodeMemory#setPolling}.
+   */
+  default void watchSignals(@Nullable NodeMemory memory) {}
 
   Network getNetwork();
 

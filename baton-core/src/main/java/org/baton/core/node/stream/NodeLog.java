@@ -69,6 +69,9 @@ public final class NodeLog implements BlockLog {
   private boolean isTruncationDue;
   private long truncatedEnd;
 
+  /** The blocks before this position are being appended again. */
+  private long renewalEnd;
+
   /** The log's checkpoint at the last tick. */
   private long tickPosition;
 
@@ -249,14 +252,23 @@ public final class NodeLog implements BlockLog {
    * majority would otherwise retain all later records, and extend every member's pins.
    */
   public long renewOldBlocks(BlockStoreModule store) {
-    if (isTruncationDue) {
-      renewBlocks(unresolvedPositions, writer.getEnd() - space.getReclaimedBytes(), store);
-    }
-    if (!isCompactionDue()) {
+    if (!isTruncationDue) {
       return 0;
     }
-    renewBlocks(blockPositions, getReclaimedEnd(), store);
-    return Math.min(getReclaimedEnd(), getFirstBlockPosition());
+    long end = Math.max(writer.getEnd() - space.getRenewalBytes(), isShort ? getReclaimedEnd() : 0);
+    if (getFirstBlockPosition() >= renewalEnd && isRenewalDue(blockPositions, end, store)) {
+      // The records to be freed follow the blocks, so renewing only the oldest would gain nothing.
+      renewalEnd = writer.getEnd();
+    }
+    long unresolvedEnd = writer.getEnd() - space.getReclaimedBytes();
+    if (getFirstBlockPosition() < renewalEnd) {
+      renewBlocks(blockPositions, renewalEnd, store);
+    } else if (isRenewalDue(unresolvedPositions, unresolvedEnd, store)
+        && hasSpace(countBytes(unresolvedPositions, store))) {
+      // These copies free nothing if other blocks precede them.
+      renewBlocks(unresolvedPositions, unresolvedEnd, store);
+    }
+    return Math.min(Math.max(end, renewalEnd), getFirstBlockPosition());
   }
 
   /**
@@ -337,23 +349,27 @@ public final class NodeLog implements BlockLog {
     return Math.min(writer.getState().start() + space.getReclaimedBytes(), writer.getState().end());
   }
 
-  /**
-   * Copies the blocks before {@code end}, if the other records between all of them are worth it.
-   */
-  private void renewBlocks(
+  /** Tells whether a block precedes {@code end}, and the records between all are worth copies. */
+  private boolean isRenewalDue(
       SequencedMap<BlockId, Long> positions, long end, BlockStoreModule store) {
     if (getFirstPosition(positions) >= end) {
-      return;
+      return false;
     }
-    long blockBytes =
-        positions.keySet().stream()
-            .flatMap(id -> Stream.ofNullable(store.findBlock(id)))
-            .mapToLong(Block::getSharedByteCount)
-            .sum();
+    long blockBytes = countBytes(positions, store);
     long otherBytes = writer.getEnd() - getFirstPosition(positions) - blockBytes;
-    if (otherBytes < Math.max(memory.getChunkBytes(), blockBytes / 4)) {
-      return;
-    }
+    return otherBytes
+        >= Math.max(memory.getChunkBytes(), Math.min(blockBytes / 4, space.freeBytes() / 2));
+  }
+
+  private static long countBytes(Map<BlockId, Long> positions, BlockStoreModule store) {
+    return positions.keySet().stream()
+        .flatMap(id -> Stream.ofNullable(store.findBlock(id)))
+        .mapToLong(Block::getSharedByteCount)
+        .sum();
+  }
+
+  private void renewBlocks(
+      SequencedMap<BlockId, Long> positions, long end, BlockStoreModule store) {
     long maxEnd = writer.getEnd() + MAX_COPIED_BYTES_PER_TURN;
     while (getFirstPosition(positions) < end && writer.getEnd() < maxEnd) {
       BlockId id = positions.firstEntry().getKey();
@@ -365,6 +381,10 @@ public final class NodeLog implements BlockLog {
         return;
       } else if (isResolved) {
         unresolvedPositions.remove(id);
+      }
+      if (!hasSpace(1)) {
+        // The slots before the next block need copies too, and only a commit frees the originals.
+        return;
       }
     }
   }
