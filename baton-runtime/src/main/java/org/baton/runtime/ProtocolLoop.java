@@ -1,14 +1,14 @@
 package org.baton.runtime;
 
-import org.baton.core.memory.NodeMemory;
-import org.jspecify.annotations.Nullable;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.baton.core.assembly.StackMember;
+import org.baton.core.memory.NodeMemory;
 import org.baton.runtime.memory.Linux;
 import org.baton.transport.TcpNetwork;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The protocol thread: it waits for I/O, tasks or an alarm, and then runs the stack. There is no

@@ -1,8 +1,5 @@
 package org.baton.runtime;
 
-import org.baton.runtime.memory.DeliveryThread;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -14,9 +11,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.random.RandomGenerator;
 import org.baton.api.Peer;
@@ -31,6 +26,7 @@ import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.Crowding;
 import org.baton.runtime.disk.FileDisk;
 import org.baton.runtime.disk.SpoolFiles;
+import org.baton.runtime.memory.DeliveryThread;
 import org.baton.runtime.memory.NodeDirectory;
 import org.baton.transport.TcpNetwork;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +37,6 @@ final class RuntimePlatform implements Platform {
   private static final Logger LOG = PlainTextLogger.getLogger(RuntimePlatform.class);
   private static final Duration DISK_CLOSE_TIMEOUT = Duration.ofSeconds(3);
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
-
 
   /** bin/member-options sets the property. */
   private static final Crowding CROWDING =
@@ -81,7 +76,8 @@ final class RuntimePlatform implements Platform {
             maxLogBytes,
             self.id(),
             priorities.createFactory(
-                createThreadBuilder("node", self).daemon(), ThreadPriorities.Role.NODE), deliveryThread);
+                createThreadBuilder("node", self).daemon(), ThreadPriorities.Role.NODE),
+            deliveryThread);
     random = new SplittableRandom(self.id());
     resultExecutor =
         new ResultExecutor(createThreadBuilder("result", self).daemon(false).factory());

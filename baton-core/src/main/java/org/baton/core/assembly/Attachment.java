@@ -1,12 +1,12 @@
 package org.baton.core.assembly;
 
-import org.baton.core.member.attachment.DeliveryHooks;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.baton.api.Peer;
+import org.baton.core.member.attachment.DeliveryHooks;
 import org.baton.core.member.attachment.Follower;
 import org.baton.core.member.attachment.FollowerLinks;
 import org.baton.core.member.attachment.MemberPort;

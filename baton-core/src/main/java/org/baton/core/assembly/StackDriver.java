@@ -62,11 +62,7 @@ final class StackDriver implements Network.Receiver {
         new DurableOutput(
             local.platform()::nanoTime, sendQueue, deliveryQueue, status, memoryHistory);
     var port =
-        new MemberPort(
-            this::createReport,
-            sendQueue,
-            deliveryQueue,
-            () -> getModules().library());
+        new MemberPort(this::createReport, sendQueue, deliveryQueue, () -> getModules().library());
     this.modules = MemberModules.install(local, deliveryQueue, output, status, port, lifecycle);
     this.stack = modules.stack();
     this.consumer = modules.node().getConsumer();

@@ -49,7 +49,8 @@ public final class CostLedger {
       Entry entry = entries.getFirst();
       totalCost -= entry.cost;
       if (entry.lastIndex > paceIndex) {
-        entry.cost = entry.cost * (entry.lastIndex - paceIndex) / (entry.lastIndex - entry.startIndex);
+        entry.cost =
+            entry.cost * (entry.lastIndex - paceIndex) / (entry.lastIndex - entry.startIndex);
         entry.startIndex = paceIndex;
         totalCost += entry.cost;
       } else {

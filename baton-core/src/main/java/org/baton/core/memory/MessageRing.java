@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A queue from a slot's owner to the delegate. Messages arrive in order, and at most once. A message
- * is lost only to the holder of a term that ends after its offer began. Thread-safe.
+ * A queue from a slot's owner to the delegate. Messages arrive in order, and at most once. A
+ * message is lost only to the holder of a term that ends after its offer began. Thread-safe.
  *
  * <p>The last message can be <b>open</b>: the producer extends it until a consumer seals it. Both
  * compare and set the word with the ring's end, so they agree on the message's length.
@@ -62,7 +62,8 @@ public final class MessageRing {
     }
     region.writeEntry(getAddress(position), byteCount, byteCount, body);
     lastPosition = position;
-    region.setWord(endWord, (position + Layout.ENTRY_HEADER_BYTES + byteCount) | (isOpen ? OPEN : 0));
+    region.setWord(
+        endWord, (position + Layout.ENTRY_HEADER_BYTES + byteCount) | (isOpen ? OPEN : 0));
     return true;
   }
 

@@ -3,10 +3,8 @@ package org.baton.core.memory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -281,7 +279,10 @@ public final class NodeMemory implements AutoCloseable {
     region.setWord(Layout.RUN_SIGNAL, 0);
   }
 
-  /** Wakes the delegate's node thread, unless an earlier signal has not been polled yet, or the delegate is polling. */
+  /**
+   * Wakes the delegate's node thread, unless an earlier signal has not been polled yet, or the
+   * delegate is polling.
+   */
   public void signalDelegate() {
     if (!isDelegateSignalled() && region.compareAndSetWord(Layout.DELEGATE_SIGNAL, 0, 1)) {
       int delegateIndex = Head.readPublisherSlot(region);

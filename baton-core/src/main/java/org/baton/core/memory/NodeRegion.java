@@ -55,8 +55,8 @@ public interface NodeRegion {
   void writeEntry(long address, long header, int byteCount, Consumer<ByteBuffer> body);
 
   /**
-   * Replaces what follows the first {@code keptBytes} of an entry's body, and sets its header to the
-   * new size. Another member may be reading the kept bytes.
+   * Replaces what follows the first {@code keptBytes} of an entry's body, and sets its header to
+   * the new size. Another member may be reading the kept bytes.
    */
   void extendEntry(long address, int keptBytes, byte[] bytes, int offset, int length);
 

@@ -1,6 +1,5 @@
 package org.baton.core.platform;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import java.util.random.RandomGenerator;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.timing.Crowding;
 import org.baton.core.timing.TimingConfig;
+import org.jspecify.annotations.Nullable;
 
 /** The threads, time, network and storage of one member. */
 public interface Platform {

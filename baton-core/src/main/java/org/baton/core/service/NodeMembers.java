@@ -1,8 +1,8 @@
 package org.baton.core.service;
 
-import org.baton.core.block.SealedRun;
 import java.util.List;
 import java.util.Optional;
+import org.baton.core.block.SealedRun;
 import org.baton.core.slot.Position;
 import org.baton.core.state.Membership;
 import org.baton.spi.Service;
@@ -54,7 +54,8 @@ public interface NodeMembers {
 
   /**
    * Takes what the followers have sent, within the turn's budget. The caller releases the runs.
-   * Unless there are none, the caller must ask again, because the followers do not signal meanwhile.
+   * Unless there are none, the caller must ask again, because the followers do not signal
+   * meanwhile.
    */
   List<SealedRun> takeFollowerRuns();
 

@@ -15,5 +15,4 @@ public record Crowding(int membersPerCore) {
   public long getSlotIntervalNanos() {
     return membersPerCore * MICROSECONDS.toNanos(3300);
   }
-
 }

@@ -1,6 +1,5 @@
 package org.baton.runtime.memory;
 
-import org.jspecify.annotations.Nullable;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -17,14 +16,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.LongSupplier;
 import org.baton.core.memory.NodeRegion;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This member's node thread, and its access to the node threads and delivery threads of the others.
  *
- * <p>Each node thread has its own futex. The delivery threads of 32 slots share one, with one bit of
- * its mask each, so one call wakes one thread or many. Each slot also has a robust futex with its
- * thread's id, which the kernel clears when the thread dies. That takes a millisecond, whereas a
- * file lock is released only after the heap is unmapped.
+ * <p>Each node thread has its own futex. The delivery threads of 32 slots share one, with one bit
+ * of its mask each, so one call wakes one thread or many. Each slot also has a robust futex with
+ * its thread's id, which the kernel clears when the thread dies. That takes a millisecond, whereas
+ * a file lock is released only after the heap is unmapped.
  */
 final class FutexThreads {
   private static final int CACHE_LINE_BYTES = 64;
@@ -107,7 +107,8 @@ final class FutexThreads {
   void wakeOtherDeliveryThreads(int ownSlotIndex, int slotCount) {
     for (int first = 0; first < slotCount && slotCount > 1; first += Integer.SIZE) {
       int offset = getDeliveryFutexOffset(first);
-      wakeFutex(offset, offset == getDeliveryFutexOffset(ownSlotIndex) ? ~getMask(ownSlotIndex) : ~0);
+      wakeFutex(
+          offset, offset == getDeliveryFutexOffset(ownSlotIndex) ? ~getMask(ownSlotIndex) : ~0);
     }
   }
 

@@ -44,7 +44,9 @@ final class MappedRegion implements NodeRegion {
   private int ownSlotIndex;
 
   /** Takes ownership of {@code file}. */
-  MappedRegion(NodeFile file, long maxLogBytes, ThreadFactory threadFactory, DeliveryThread deliveryThread) throws IOException {
+  MappedRegion(
+      NodeFile file, long maxLogBytes, ThreadFactory threadFactory, DeliveryThread deliveryThread)
+      throws IOException {
     this.file = file;
     this.maxLogBytes = maxLogBytes;
     this.threadFactory = threadFactory;

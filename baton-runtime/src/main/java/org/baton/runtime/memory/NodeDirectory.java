@@ -42,7 +42,11 @@ public final class NodeDirectory implements AutoCloseable {
 
   /** Without a {@code directory}, the member's node is private. */
   public NodeDirectory(
-      Optional<Path> directory, long maxLogBytes, long memberId, ThreadFactory threadFactory, DeliveryThread deliveryThread) {
+      Optional<Path> directory,
+      long maxLogBytes,
+      long memberId,
+      ThreadFactory threadFactory,
+      DeliveryThread deliveryThread) {
     this.directory = directory.filter(_ -> Linux.IS_AVAILABLE);
     this.maxLogBytes = maxLogBytes;
     this.memberId = memberId;
@@ -100,7 +104,8 @@ public final class NodeDirectory implements AutoCloseable {
       try {
         deleteAbandoned(directory.get());
         MappedRegion region =
-            new MappedRegion(NodeFile.create(getPath(memberId)), maxLogBytes, threadFactory, deliveryThread);
+            new MappedRegion(
+                NodeFile.create(getPath(memberId)), maxLogBytes, threadFactory, deliveryThread);
         return register(NodeMemory.attach(region, memberId, memberId));
       } catch (IOException e) {
         logPrivateNode(directory.get(), e);
@@ -114,7 +119,8 @@ public final class NodeDirectory implements AutoCloseable {
     if (directory.isPresent()) {
       try {
         MappedRegion region =
-            new MappedRegion(NodeFile.open(getPath(nodeId)), maxLogBytes, threadFactory, deliveryThread);
+            new MappedRegion(
+                NodeFile.open(getPath(nodeId)), maxLogBytes, threadFactory, deliveryThread);
         if (NodeMemory.isAttachable(region)) {
           return Optional.of(register(NodeMemory.attach(region, nodeId, memberId)));
         }

@@ -1,6 +1,5 @@
 package org.baton.runtime.memory;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class NodeDirectoryTest {
@@ -108,7 +108,11 @@ class NodeDirectoryTest {
     assertThat(creator.getLogCapacityBytes()).isZero();
     members.add(
         new NodeDirectory(
-            Optional.of(directory), 24 << 20, 2, Thread.ofPlatform().daemon().factory(), new DeliveryThread(Thread.ofPlatform().daemon().factory())));
+            Optional.of(directory),
+            24 << 20,
+            2,
+            Thread.ofPlatform().daemon().factory(),
+            new DeliveryThread(Thread.ofPlatform().daemon().factory())));
 
     assertThat(members.getLast().attachToNode(1)).isPresent();
     assertThat(addMember().attachToNode(1)).isPresent();
@@ -118,7 +122,8 @@ class NodeDirectoryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void writerWakesTheThreadOfEachFollowerThatIsFree(boolean isDelivering) throws InterruptedException {
+  void writerWakesTheThreadOfEachFollowerThatIsFree(boolean isDelivering)
+      throws InterruptedException {
     LogWriter writer = requireNonNull(addMember().createNode().tryTakeOver(0));
     List<CountDownLatch> readRecords = new ArrayList<>();
     for (int i = 0; i < 40; i++) {
@@ -224,7 +229,8 @@ class NodeDirectoryTest {
             Optional.of(directory),
             NodeRegion.DEFAULT_LOG_BYTES,
             members.size() + 1L,
-            Thread.ofPlatform().daemon().factory(), new DeliveryThread(Thread.ofPlatform().daemon().factory())));
+            Thread.ofPlatform().daemon().factory(),
+            new DeliveryThread(Thread.ofPlatform().daemon().factory())));
     return members.getLast();
   }
 

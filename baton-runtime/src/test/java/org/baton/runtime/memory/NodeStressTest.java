@@ -54,7 +54,8 @@ class NodeStressTest {
             Optional.of(directory),
             NodeRegion.DEFAULT_LOG_BYTES,
             StressMember.NODE_ID,
-            Thread.ofPlatform().factory(), new DeliveryThread(Thread.ofPlatform().daemon().factory()))) {
+            Thread.ofPlatform().factory(),
+            new DeliveryThread(Thread.ofPlatform().daemon().factory()))) {
       NodeMemory memory = nodes.createNode();
       for (int round = 1; round <= ROUND_COUNT; round++) {
         while (children.size() < PROCESS_COUNT) {

@@ -1,9 +1,7 @@
 package org.baton.runtime.memory;
 
-import org.baton.core.memory.MessageRing;
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,6 +13,7 @@ import org.baton.core.memory.LogReader;
 import org.baton.core.memory.LogView;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.MemberSlot;
+import org.baton.core.memory.MessageRing;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.memory.NodeRegion;
 import org.baton.core.memory.PinnedRecords;
@@ -67,7 +66,8 @@ final class StressMember {
             Optional.of(Path.of(arguments[0])),
             NodeRegion.DEFAULT_LOG_BYTES,
             memberId,
-            threads.factory(), new DeliveryThread(Thread.ofPlatform().daemon().factory()));
+            threads.factory(),
+            new DeliveryThread(Thread.ofPlatform().daemon().factory()));
     threads.start(new StressMember(nodes.attachToNode(NODE_ID).orElseThrow(), memberId)::runSteps);
     System.in.readAllBytes();
   }

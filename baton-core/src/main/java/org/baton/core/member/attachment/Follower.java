@@ -6,7 +6,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
-import org.baton.core.block.SealedRun;
 import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.member.send.RunForwarder;
 import org.baton.core.memory.LogReader;

@@ -1,7 +1,7 @@
 package org.baton.core.member.attachment;
 
-import org.baton.core.member.delivery.DeliveryQueue;
 import java.util.function.Supplier;
+import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.delivery.SlotBacklog;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.transfer.JarLibrary;

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 import org.baton.api.ArchiveMember;
-import org.baton.core.latency.LatencyHistogram;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.send.SendQueue;

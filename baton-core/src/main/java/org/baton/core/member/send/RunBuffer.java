@@ -1,6 +1,5 @@
 package org.baton.core.member.send;
 
-import org.baton.core.memory.MessageRing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.baton.core.credit.CostLedger.computeCost;
 
@@ -9,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.TreeSet;
 import org.baton.core.block.SealedRun;
+import org.baton.core.memory.MessageRing;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,5 @@
 package org.baton.core.member.send;
 
-import org.baton.core.memory.MessageRing;
-import org.baton.core.credit.CostLedger;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.nio.ByteBuffer;
@@ -20,15 +18,18 @@ import org.baton.api.MessageId;
 import org.baton.api.Refusal;
 import org.baton.api.SendResult;
 import org.baton.core.block.SealedRun;
+import org.baton.core.credit.CostLedger;
 import org.baton.core.credit.SendCredit;
 import org.baton.core.latency.MessageTracer;
+import org.baton.core.memory.MessageRing;
 import org.baton.core.platform.Platform.ThreadRole;
 import org.baton.core.service.SendPort;
 import org.baton.core.state.Command;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers this member's messages, and holds them until they are accepted. The node gets them in runs.
+ * Numbers this member's messages, and holds them until they are accepted. The node gets them in
+ * runs.
  *
  * <p>A send runs on a thread of the application, which may catch an {@link Error} and continue. So
  * a send that throws has either changed nothing, or has failed the queue: see {@link
@@ -207,7 +208,9 @@ public final class SendQueue implements SendPort {
     return true;
   }
 
-  /** The last result of {@link #pollRun} is the open message of {@code ring}, which sends extend. */
+  /**
+   * The last result of {@link #pollRun} is the open message of {@code ring}, which sends extend.
+   */
   synchronized void setOpenRing(@Nullable MessageRing ring) {
     openRing = ring;
   }

@@ -1,10 +1,9 @@
 package org.baton.core.node.stream;
 
-import java.util.Arrays;
-import java.util.ArrayList;
-import org.baton.core.memory.MessageRing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.baton.core.block.SealedRun;
 import org.baton.core.memory.MemberSlot;
+import org.baton.core.memory.MessageRing;
 import org.baton.core.service.DelegatePort;
 import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;

@@ -6,8 +6,8 @@ import org.baton.core.service.MemberReport;
 import org.baton.spi.codec.Codec;
 
 /**
- * Encodes or decodes the reports of one member. A follower reports every few milliseconds, so the bytes of
- * the unchanged {@link MemberReport.Details} are reused.
+ * Encodes or decodes the reports of one member. A follower reports every few milliseconds, so the
+ * bytes of the unchanged {@link MemberReport.Details} are reused.
  */
 public final class ReportCodec {
   private static final Codec<MemberReport.Details> DETAILS_CODEC =
