@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.baton.api.Peer;
+import org.baton.core.member.attachment.DeliveryHooks;
 import org.baton.core.member.attachment.Follower;
 import org.baton.core.member.attachment.FollowerLinks;
 import org.baton.core.member.attachment.MemberPort;
-import org.baton.core.member.attachment.SignalCoalescer;
 import org.baton.core.member.attachment.StallDetector;
 import org.baton.core.member.attachment.TakeoverTrigger;
 import org.baton.core.member.delivery.StreamConsumer;
@@ -45,7 +45,6 @@ final class Attachment {
   private final Lifecycle lifecycle;
   private final Runnable onChoiceChanged;
   private final Runnable sendTask;
-  private final SignalCoalescer signals;
   private final FollowerLinks links;
   private final StallDetector stallDetector;
   private final List<Long> unusableNodeIds = new ArrayList<>();
@@ -71,7 +70,6 @@ final class Attachment {
     this.onChoiceChanged = onChoiceChanged;
     this.links = new FollowerLinks(local, consumer);
     this.stallDetector = new StallDetector(platform.nanoTime());
-    this.signals = new SignalCoalescer(platform);
     this.sendTask =
         () -> lifecycle.runGuarded(() -> delegation.findNode().ifPresent(NodeStack::onSendQueued));
   }
@@ -238,6 +236,9 @@ final class Attachment {
           term ->
               lifecycle.executeOnProtocolThread(() -> delegation.takeOver(opened, current, term));
       var trigger = new TakeoverTrigger(opened, local.self().id(), takeOver);
+      var hooks = new DeliveryHooks(opened, current, lifecycle::runGuarded);
+      port.deliveryQueue().setActivityListener(hooks);
+      opened.setDeliveryTask(hooks::readLogIfWoken);
       opened.setNodeThreadTask(() -> runNodeThread(opened, current, trigger));
     }
   }
@@ -250,10 +251,11 @@ final class Attachment {
       if (stallDetector.isPermanent(platform.nanoTime()) && attached.isRemoved()) {
         lifecycle.departWithoutProtocolThread();
       }
-      long signalDelayNanos =
-          delegation.isDelegate() ? signals.forwardSignal(attached) : Long.MAX_VALUE;
+      if (delegation.isDelegate() && attached.isDelegateSignalled()) {
+        platform.getProtocolExecutor().execute(() -> {});
+      }
       if (lifecycle.getTermination() == null) {
-        long timeoutNanos = Math.min(Math.min(stallPollNanos, signalDelayNanos), current.poll());
+        long timeoutNanos = Math.min(stallPollNanos, current.poll());
         Node node = consumer.findNode();
         return node == null || isStalled
             ? timeoutNanos

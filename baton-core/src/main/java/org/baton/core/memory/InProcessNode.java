@@ -28,6 +28,11 @@ public final class InProcessNode {
 
     default void stop() {}
 
+    /** See {@link NodeRegion#setDeliveryTask}. */
+    default void setDeliveryTask(Runnable task) {}
+
+    default void wakeDeliveryThread() {}
+
     default boolean isWaiting() {
       return false;
     }
@@ -228,6 +233,13 @@ public final class InProcessNode {
     }
 
     @Override
+    public void extendEntry(long address, int keptBytes, byte[] bytes, int offset, int length) {
+      ByteBuffer kept = readBody(address, keptBytes);
+      int byteCount = keptBytes + length;
+      writeEntry(address, byteCount, byteCount, body -> body.put(kept).put(bytes, offset, length));
+    }
+
+    @Override
     public long readHeader(long address) {
       return getEntry(address).header();
     }
@@ -285,10 +297,16 @@ public final class InProcessNode {
     }
 
     @Override
-    public void wakeOtherThreads(int slotCount) {
+    public void setDeliveryTask(Runnable task) {
+      thread.setDeliveryTask(task);
+    }
+
+    @Override
+    public void wakeOtherDeliveryThreads(int slotCount) {
       for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
-        if (slotIndex != ownSlotIndex) {
-          wakeThread(slotIndex);
+        Region region = findRegion(slotIndex);
+        if (slotIndex != ownSlotIndex && region != null && region.isThreadRunning) {
+          region.thread.wakeDeliveryThread();
         }
       }
     }

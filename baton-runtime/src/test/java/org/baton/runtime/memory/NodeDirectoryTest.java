@@ -26,6 +26,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class NodeDirectoryTest {
@@ -107,7 +108,11 @@ class NodeDirectoryTest {
     assertThat(creator.getLogCapacityBytes()).isZero();
     members.add(
         new NodeDirectory(
-            Optional.of(directory), 24 << 20, 2, Thread.ofPlatform().daemon().factory()));
+            Optional.of(directory),
+            24 << 20,
+            2,
+            Thread.ofPlatform().daemon().factory(),
+            new DeliveryThread(Thread.ofPlatform().daemon().factory())));
 
     assertThat(members.getLast().attachToNode(1)).isPresent();
     assertThat(addMember().attachToNode(1)).isPresent();
@@ -115,19 +120,27 @@ class NodeDirectoryTest {
     assertThat(creator.getLogCapacityBytes()).isEqualTo(24 << 20);
   }
 
-  @Test
-  void writerWakesEveryFollower() throws InterruptedException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writerWakesTheThreadOfEachFollowerThatIsFree(boolean isDelivering)
+      throws InterruptedException {
     LogWriter writer = requireNonNull(addMember().createNode().tryTakeOver(0));
     List<CountDownLatch> readRecords = new ArrayList<>();
     for (int i = 0; i < 40; i++) {
       NodeMemory follower = addMember().attachToNode(1).orElseThrow();
       CountDownLatch hasRun = new CountDownLatch(1);
       CountDownLatch hasRead = new CountDownLatch(1);
-      follower.setNodeThreadTask(
-          () -> {
-            (follower.getState().end() == 0 ? hasRun : hasRead).countDown();
-            return Long.MAX_VALUE;
-          });
+      Runnable task = () -> (follower.getState().end() == 0 ? hasRun : hasRead).countDown();
+      follower.setDelivering(isDelivering);
+      if (isDelivering) {
+        follower.setNodeThreadTask(
+            () -> {
+              task.run();
+              return Long.MAX_VALUE;
+            });
+      } else {
+        follower.setDeliveryTask(task);
+      }
       assertThat(hasRun.await(30, SECONDS)).isTrue();
       readRecords.add(hasRead);
     }
@@ -216,7 +229,8 @@ class NodeDirectoryTest {
             Optional.of(directory),
             NodeRegion.DEFAULT_LOG_BYTES,
             members.size() + 1L,
-            Thread.ofPlatform().daemon().factory()));
+            Thread.ofPlatform().daemon().factory(),
+            new DeliveryThread(Thread.ofPlatform().daemon().factory())));
     return members.getLast();
   }
 
