@@ -5,8 +5,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.baton.core.assembly.StackMember;
+import org.baton.core.memory.NodeMemory;
 import org.baton.runtime.memory.Linux;
 import org.baton.transport.TcpNetwork;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The protocol thread: it waits for I/O, tasks or an alarm, and then runs the stack. There is no
@@ -17,25 +19,13 @@ final class ProtocolLoop implements Executor {
   /** Bounds the tasks between two polls, so that a stream of tasks cannot starve the network. */
   private static final int MAX_TASKS_PER_TURN = 1024;
 
-  /** Other processes' requests for a turn. */
-  interface SignalSource {
-    SignalSource NONE = new SignalSource() {};
-
-    default boolean isSignalled() {
-      return false;
-    }
-
-    /** A signal must wake the thread only while it sleeps. {@link #isSignalled} follows true. */
-    default void setSleeping(boolean isSleeping) {}
-  }
-
   private final TcpNetwork network;
   private final CodecExecutor codecs;
   private final PollingBudget budget;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean waiting = new AtomicBoolean();
 
-  private volatile SignalSource signals = SignalSource.NONE;
+  private volatile @Nullable NodeMemory signalSource;
   private volatile boolean stopped;
 
   ProtocolLoop(TcpNetwork network, CodecExecutor codecs, PollingBudget budget) {
@@ -44,8 +34,10 @@ final class ProtocolLoop implements Executor {
     this.budget = budget;
   }
 
-  void setSignalSource(SignalSource source) {
-    signals = source;
+  /** See {@link org.baton.core.platform.Platform#watchSignals}. */
+  void setSignalSource(@Nullable NodeMemory memory) {
+    setPolling(false);
+    signalSource = memory;
   }
 
   @Override
@@ -128,16 +120,23 @@ final class ProtocolLoop implements Executor {
 
   private boolean sleep(long timeoutNanos) {
     // The flags are set before the requests are read, so a concurrent one is seen or ends the wait.
-    SignalSource source = signals;
     waiting.set(true);
-    source.setSleeping(true);
+    setPolling(false);
     boolean hasEvent = network.poll(hasRequest() ? 0 : timeoutNanos);
-    source.setSleeping(false);
+    setPolling(true);
     waiting.set(false);
     return hasEvent;
   }
 
   private boolean hasRequest() {
-    return stopped || !tasks.isEmpty() || signals.isSignalled();
+    NodeMemory memory = signalSource;
+    return stopped || !tasks.isEmpty() || (memory != null && memory.isDelegateSignalled());
+  }
+
+  private void setPolling(boolean isPolling) {
+    NodeMemory memory = signalSource;
+    if (memory != null) {
+      memory.setPolling(isPolling);
+    }
   }
 }

@@ -2,7 +2,6 @@ package org.baton.runtime.memory;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +13,7 @@ import org.baton.core.memory.LogReader;
 import org.baton.core.memory.LogView;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.MemberSlot;
+import org.baton.core.memory.MessageRing;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.memory.NodeRegion;
 import org.baton.core.memory.PinnedRecords;
@@ -66,7 +66,8 @@ final class StressMember {
             Optional.of(Path.of(arguments[0])),
             NodeRegion.DEFAULT_LOG_BYTES,
             memberId,
-            threads.factory());
+            threads.factory(),
+            new DeliveryThread(Thread.ofPlatform().daemon().factory()));
     threads.start(new StressMember(nodes.attachToNode(NODE_ID).orElseThrow(), memberId)::runSteps);
     System.in.readAllBytes();
   }
@@ -82,10 +83,24 @@ final class StressMember {
         }
       }
       readRecords();
-      memory.offerMessage(drawSize(50_000), body -> fillBody(body, memberId));
+      offerParts(memory.getOwnSlot().getRunRing());
       byte[] report = new byte[drawSize(20_000)];
       fillBody(ByteBuffer.wrap(report), memberId);
       memory.publishReport(report);
+    }
+  }
+
+  /** Offers a message of parts, each of which has its length and a checksum. */
+  private void offerParts(MessageRing ring) {
+    for (int count = random.nextInt(1, 20); count > 0; count--) {
+      int byteCount = drawSize(5000);
+      ByteBuffer part = ByteBuffer.allocate(Integer.BYTES + byteCount).putInt(0, byteCount);
+      fillBody(part.slice(Integer.BYTES, byteCount), memberId);
+      byte[] bytes = new byte[part.capacity()];
+      part.get(bytes);
+      if (!ring.tryExtend(bytes, 0, bytes.length)) {
+        ring.offer(bytes.length, true, body -> body.put(bytes));
+      }
     }
   }
 
@@ -105,13 +120,16 @@ final class StressMember {
   }
 
   private void verifySlot(LogWriter log, MemberSlot member) {
-    for (int count = 0; count < 4; count++) {
-      ByteBuf message = log.pollMessage(member, allocator);
-      if (message != null) {
-        verifyBody(message.nioBuffer(), member.getMemberId());
-        message.release();
-      }
-    }
+    log.drainRing(
+        member,
+        member.getRunRing(),
+        allocator,
+        message -> {
+          while (message.isReadable()) {
+            verifyBody(message.readSlice(message.readInt()).nioBuffer(), member.getMemberId());
+          }
+          return message.release();
+        });
     byte[] report = member.readReport();
     if (report != null) {
       verifyBody(ByteBuffer.wrap(report), member.getMemberId());
