@@ -3,7 +3,6 @@ package org.baton.core.member.archive;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import org.baton.spi.service.Timer;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +22,7 @@ import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.Backoff;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
+import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -147,7 +147,8 @@ final class Archiver {
       markTimer.scheduleIfIdle(ArchiveSession.DURABLE_MARK_DELAY_NANOS);
     }
     State state = session.hasSnapshot() && jars.hasInitialJars() ? State.SYNCED : State.NO_SNAPSHOT;
-    reporter.report(synced, isBlocked ? State.FAILED : state, !isBlocked && snapshots.needsTurn(session));
+    reporter.report(
+        synced, isBlocked ? State.FAILED : state, !isBlocked && snapshots.needsTurn(session));
   }
 
   /**

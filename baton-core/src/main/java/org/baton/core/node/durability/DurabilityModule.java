@@ -2,15 +2,12 @@ package org.baton.core.node.durability;
 
 import static java.util.Objects.requireNonNull;
 
-import org.baton.spi.service.Channel;
-import org.baton.core.system.ChannelIds;
-import org.baton.core.slot.SmallGroups;
-import org.baton.api.Peer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.baton.api.ArchiveMember;
+import org.baton.api.Peer;
 import org.baton.core.node.durability.SavedDurability.HeldSlot;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Group;
@@ -23,14 +20,17 @@ import org.baton.core.service.StreamRecord;
 import org.baton.core.service.SyncedSlots;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.slot.SmallGroups;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.SyncReport;
+import org.baton.core.system.ChannelIds;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Channel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +74,8 @@ public final class DurabilityModule implements ProtocolModule, Archives, SyncedS
     this.log = context.require(GroupLog.SERVICE);
     this.events = context.getNotifier(Archives.SERVICE);
     this.syncEvents = context.getNotifier(SyncedSlots.SERVICE);
-    this.channel = new Channel<>(context, ChannelIds.SYNC_REPORTS, SyncReport.class, (_, it) -> onReport(it));
+    this.channel =
+        new Channel<>(context, ChannelIds.SYNC_REPORTS, SyncReport.class, (_, it) -> onReport(it));
     context.provide(Archives.SERVICE, this);
     context.provide(SyncedSlots.SERVICE, this);
     context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
@@ -173,7 +174,8 @@ public final class DurabilityModule implements ProtocolModule, Archives, SyncedS
   @Override
   public void onState(GroupState newState, Roster roster) {
     applyState(newState);
-    List<Peer> nodes = SmallGroups.isSmall(roster) ? roster.getMembers() : List.of(roster.getLeader());
+    List<Peer> nodes =
+        SmallGroups.isSmall(roster) ? roster.getMembers() : List.of(roster.getLeader());
     collectors = nodes.stream().filter(node -> !node.equals(roster.getSelf())).toList();
     isLeader = roster.getLeader().equals(roster.getSelf());
   }

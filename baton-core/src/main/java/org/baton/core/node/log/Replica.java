@@ -1,6 +1,5 @@
 package org.baton.core.node.log;
 
-import org.baton.core.slot.SmallGroups;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.service.Lanes;
@@ -8,6 +7,7 @@ import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.Position;
 import org.baton.core.slot.RunSequence;
 import org.baton.core.slot.Slot;
+import org.baton.core.slot.SmallGroups;
 import org.baton.core.state.Command;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;

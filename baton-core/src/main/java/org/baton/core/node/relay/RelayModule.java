@@ -2,7 +2,6 @@ package org.baton.core.node.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import org.baton.core.slot.SmallGroups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,6 +13,7 @@ import org.baton.core.service.Group;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.slot.SmallGroups;
 import org.baton.core.state.Command;
 import org.baton.core.state.Command.Credit;
 import org.baton.core.state.GroupState;

@@ -2,9 +2,9 @@ package org.baton.core.node.view;
 
 import static org.baton.core.state.DurableView.hasMajority;
 
-import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -83,9 +83,11 @@ final class ArchivePolicy {
         .filter(it -> durability.nomineeIds().contains(it.id()))
         .forEach(candidates::add);
     healthy.stream().filter(it -> archivingIds.contains(it.id())).forEach(candidates::add);
-    // A delegate needs two hand-offs between threads for a sync, and a follower five. The last ranks
+    // A delegate needs two hand-offs between threads for a sync, and a follower five. The last
+    // ranks
     // have the fewest other duties. A lagging application would delay the snapshot.
-    Set<Peer> delegates = membership.nodes().stream().map(Node::delegate).collect(Collectors.toSet());
+    Set<Peer> delegates =
+        membership.nodes().stream().map(Node::delegate).collect(Collectors.toSet());
     healthy.reversed().stream()
         .filter(
             it ->
