@@ -57,7 +57,8 @@ One run of four member processes with 300 messages/s each, and three archives. A
 | `timestamp-merge` with `hold_us=30000` | `ordering: 28.3 of 36.3 ms, waiting for the order module timestamp-merge on a1` |
 
 An earlier run shared its CPUs with several builds, so that every host took 45 to 190 ms without a fault. It named the disks and the module, and nobody without a fault.
-**It missed the starved host,** whose 108 ms were within twice the median host's 72. `LatencyCauseTest` has the same faults and a slow application in the simulator. No run had more than 12 nodes; 400 are only in a unit test of the comparison.
+**It missed the starved host,** whose 108 ms were within twice the median host's 72. `LatencyCauseTest` has the same faults and a slow application in the simulator.
+One simulated run of 140 nodes named nobody while healthy, and then a starved host that had no response time: `vote: 17.5 of 21.6 ms`, against a total of 7.0. Only a unit test of the comparison has 400.
 
 ## Wrong guesses
 
