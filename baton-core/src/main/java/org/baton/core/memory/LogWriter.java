@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * The log as the holder of one term sees it. Until its first commit it can read the records from
@@ -190,7 +190,10 @@ public final class LogWriter extends LogView {
     return true;
   }
 
-  /** Wakes the node threads of all other members, with one system call for every 32. */
+  /**
+   * Wakes one thread of each other member: its delivery thread, with one system call for every 32,
+   * or its node thread during a callback.
+   */
   public void wakeFollowers() {
     memory.wakeOtherMembers();
   }
@@ -199,7 +202,7 @@ public final class LogWriter extends LogView {
   public void resign() {
     NodeState state = head.state();
     memory.publish(head, state.withDelegate(state.term(), 0), head.lastSegmentAddress());
-    wakeFollowers();
+    memory.listMembers().forEach(MemberSlot::wakeNodeThread);
   }
 
   /**
@@ -218,14 +221,20 @@ public final class LogWriter extends LogView {
   }
 
   /**
-   * Removes the oldest message of {@code sender}, and returns a copy that the caller releases.
-   * Returns null if there is none, or if this writer is deposed.
+   * Seals a {@code ring} of {@code sender}, and passes copies of its messages to {@code handler},
+   * which releases them, until that returns false. A deposed writer gets none.
    */
-  public @Nullable ByteBuf pollMessage(MemberSlot sender, ByteBufAllocator bufferAllocator) {
-    MessageRing ring = sender.getRing();
+  public void drainRing(
+      MemberSlot sender,
+      MessageRing ring,
+      ByteBufAllocator bufferAllocator,
+      Predicate<ByteBuf> handler) {
     // The end is read first, so a message for a later term or from a later owner is never taken.
-    long ringEnd = ring.getEnd();
-    return isDeposed() || !sender.isOwner() ? null : ring.poll(ringEnd, bufferAllocator);
+    long ringEnd = ring.seal();
+    ByteBuf message;
+    do {
+      message = isDeposed() || !sender.isOwner() ? null : ring.poll(ringEnd, bufferAllocator);
+    } while (message != null && handler.test(message));
   }
 
   /**

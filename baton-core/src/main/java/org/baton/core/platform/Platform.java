@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.timing.Crowding;
 import org.baton.core.timing.TimingConfig;
+import org.jspecify.annotations.Nullable;
 
 /** The threads, time, network and storage of one member. */
 public interface Platform {
@@ -58,6 +59,12 @@ public interface Platform {
 
   /** The node of this delegate has published messages, counted once for each of its members. */
   default void recordNodeDeliveries(long deliveryCount) {}
+
+  /**
+   * Lets the protocol thread, which calls this, watch for its followers' signals while it is awake.
+   * Null ends that. See {@link NodeMemory#setPolling}.
+   */
+  default void watchSignals(@Nullable NodeMemory memory) {}
 
   Network getNetwork();
 

@@ -6,7 +6,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
-import org.baton.core.block.SealedRun;
 import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.member.send.RunForwarder;
 import org.baton.core.memory.LogReader;
@@ -26,7 +25,7 @@ import org.baton.core.state.GroupState;
 import org.baton.core.timing.TimingConfig;
 
 /**
- * A member's reading and writing of its node's memory, on the node thread.
+ * A member's reading and writing of its node's memory, on its delivery thread or its node thread.
  *
  * <p>Hundreds of followers may share a machine, and a wake-up of the protocol thread costs more
  * than a slot's messages. That thread therefore gets only the records for which modules must run.
@@ -38,6 +37,9 @@ import org.baton.core.timing.TimingConfig;
  */
 public final class Follower {
   private static final long POLL_INTERVAL_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
+
+  /** Half of the interval in which the leader turns the reports into a credit. */
+  private static final long REPORT_INTERVAL_NANOS = 2 * TimingConfig.DEFAULT.getBatchDelayNanos();
 
   /** A member that lags fetches, and so pins, one of this many parts of the log at a time. */
   private static final int FETCHES_PER_LOG = 32;
@@ -69,17 +71,22 @@ public final class Follower {
   // Guarded by this object, which either thread may hold for as long as modules run.
   private final StreamDecoder decoder;
 
-  // Confined to the node thread.
   private final RunForwarder forwarder;
+
+  // Guarded by reportCodec.
   private final ReportCodec reportCodec = new ReportCodec();
   private MemberReport.Details reportedDetails = MemberReport.Details.INITIAL;
+  private volatile long reportNanos;
+
+  // Confined to the node thread.
+  private long polledPosition;
   private long idleNanos;
   private long pollNanos;
+  private long signalNanos;
 
   private final Queue<RawRecord> rawRecords = new ConcurrentLinkedQueue<>();
   private final LogPins pins;
   private final AtomicBoolean isHandedOver = new AtomicBoolean();
-  private final AtomicBoolean needsSignal = new AtomicBoolean();
   private volatile long fetchedNanos;
 
   private volatile boolean hasReadStream;
@@ -107,8 +114,10 @@ public final class Follower {
     this.fetchedNanos = platform.nanoTime();
     this.pollNanos = fetchedNanos;
     this.seenNanos = fetchedNanos;
-    this.forwarder =
-        new RunForwarder(port.sendQueue(), this::offerRun, platform.getCrowding(), fetchedNanos);
+    this.signalNanos = fetchedNanos;
+    this.reportNanos = fetchedNanos;
+    this.polledPosition = readPosition;
+    this.forwarder = new RunForwarder(port.sendQueue(), memory);
   }
 
   /** Tells whether a delegate has published to this member, which therefore misses no admission. */
@@ -122,35 +131,64 @@ public final class Follower {
 
   /** Runs on the node thread, and returns the time until it must run again. */
   public long poll() {
-    long term = memory.getState().term();
     long previousNanos = pollNanos;
-    long previousEnd = readPosition;
     pollNanos = platform.nanoTime();
-    fetchRecords();
+    long timeoutNanos = readLog();
     idleNanos =
-        readPosition > previousEnd
+        readPosition > polledPosition
             ? 0
             : idleNanos + Math.min(pollNanos - previousNanos, POLL_INTERVAL_NANOS);
-    long timeoutNanos = POLL_INTERVAL_NANOS;
-    if (!suspended) {
-      if (idleNanos > TimingConfig.DEFAULT.getMaxHealthySilenceNanos() && !consumer.hasEntered()) {
-        platform.getProtocolExecutor().execute(onNodeSilent);
-      }
-      if (!isHandedOver.get()) {
-        consumeOnNodeThread();
-      }
-      timeoutNanos = Math.min(timeoutNanos, forwardRuns(term));
-      timeoutNanos = hasUnfetchedRecords && !isHandedOver.get() ? 0 : timeoutNanos;
+    polledPosition = readPosition;
+    if (!suspended
+        && idleNanos > TimingConfig.DEFAULT.getMaxHealthySilenceNanos()
+        && !consumer.hasEntered()) {
+      platform.getProtocolExecutor().execute(onNodeSilent);
     }
-    publishReport();
-    if (needsSignal.getAndSet(false)) {
+    publishReport(pollNanos);
+    // A deposed delegate may have taken the signal for the ring's runs.
+    if (!suspended
+        && (isOverrun
+            || (pollNanos - signalNanos >= POLL_INTERVAL_NANOS
+                && !memory.getOwnSlot().getRunRing().isEmpty()))) {
+      signalNanos = pollNanos;
       memory.signalDelegate();
     }
     return timeoutNanos;
   }
 
+  /** Leaves any further work to the node thread, because a callback may follow. */
+  void readOnDeliveryThread() {
+    if (readLog() < POLL_INTERVAL_NANOS || isOverrun) {
+      memory.wakeNodeThread();
+    }
+  }
+
+  void publishReportIfDue() {
+    long nowNanos = platform.nanoTime();
+    if (nowNanos - reportNanos >= REPORT_INTERVAL_NANOS) {
+      publishReport(nowNanos);
+    }
+  }
+
+  /** Returns the time until it must run again. */
+  private long readLog() {
+    memory.answerWakeUp();
+    fetchRecords();
+    if (suspended) {
+      return POLL_INTERVAL_NANOS;
+    }
+    if (!isHandedOver.get()) {
+      consumeWithoutModules();
+    }
+    boolean isRingFull = forwarder.isRetryDue() && !forwarder.forwardRuns();
+    if (hasUnfetchedRecords && !isHandedOver.get()) {
+      return 0;
+    }
+    return isRingFull ? TimingConfig.DEFAULT.getBatchDelayNanos() : POLL_INTERVAL_NANOS;
+  }
+
   /**
-   * Applies the records that the node thread has handed over, within {@code budget} and at least
+   * Applies the records that another thread has handed over, within {@code budget} and at least
    * one. {@link #endHandover} follows.
    */
   public synchronized void consumeOnProtocolThread(TurnBudget budget) {
@@ -179,14 +217,13 @@ public final class Follower {
     if (request instanceof NodeRequest.ReportChanged) {
       memory.wakeNodeThread();
     } else {
-      RingMessages.offerRequest(memory, request);
-      memory.signalDelegate();
+      RingMessages.submitRequest(memory, request);
     }
   }
 
   /** Thread-safe. */
   public void onSendQueued() {
-    if (!forwarder.isPollScheduled()) {
+    if (!forwarder.forwardRuns()) {
       memory.wakeNodeThread();
     }
   }
@@ -196,6 +233,7 @@ public final class Follower {
    * Called on the protocol thread. Returns false if this member has stopped reading.
    */
   public boolean suspend() {
+    forwarder.setSuspended(true);
     while (!suspended) {
       synchronized (reader) {
         if (!fetchRecords()) {
@@ -210,6 +248,7 @@ public final class Follower {
 
   /** Continues after this member's last commit. */
   public void resume() {
+    forwarder.setSuspended(false);
     suspended = false;
     memory.wakeNodeThread();
   }
@@ -280,9 +319,6 @@ public final class Follower {
         seenEnd = publishedEnd;
         seenNanos = nowNanos;
       }
-      if (isOverrun) {
-        needsSignal.set(true);
-      }
       return true;
     }
   }
@@ -333,7 +369,10 @@ public final class Follower {
     }
   }
 
-  private synchronized void consumeOnNodeThread() {
+  private synchronized void consumeWithoutModules() {
+    if (isHandedOver.get()) {
+      return;
+    }
     boolean wasStateDurable = consumer.isStateDurable();
     consumer.beginBatch();
     boolean isComplete =
@@ -400,34 +439,22 @@ public final class Follower {
   }
 
   /** Also releases the records that the application has consumed or dropped. */
-  private void publishReport() {
-    long overrunSlot = pins.releaseRecords(port.backlog().getReleasedSlot());
-    if (overrunSlot > 0) {
-      port.backlog().dropSlots(overrunSlot);
-    }
-    MemberReport report = port.report().get();
-    memory.publishReport(reportCodec.encode(report));
-    if (!report.details().equals(reportedDetails)) {
-      reportedDetails = report.details();
-      if (!suspended) {
-        RingMessages.offerRequest(memory, new NodeRequest.ReportChanged());
-        needsSignal.set(true);
+  private void publishReport(long nowNanos) {
+    synchronized (reportCodec) {
+      reportNanos = nowNanos;
+      long overrunSlot = pins.releaseRecords(port.backlog().getReleasedSlot());
+      if (overrunSlot > 0) {
+        port.backlog().dropSlots(overrunSlot);
+      }
+      MemberReport report = port.report().get();
+      memory.publishReport(reportCodec.encode(report));
+      if (!report.details().equals(reportedDetails)) {
+        reportedDetails = report.details();
+        if (!suspended) {
+          RingMessages.submitRequest(memory, new NodeRequest.ReportChanged());
+        }
       }
     }
-  }
-
-  /** A delegate does not read its own ring, so no run may enter it after {@link #suspend}. */
-  private long forwardRuns(long term) {
-    synchronized (reader) {
-      return suspended
-          ? Long.MAX_VALUE
-          : forwarder.forwardRuns(term, consumer.getExecutedPosition().lastIndex(), pollNanos);
-    }
-  }
-
-  private boolean offerRun(SealedRun run) {
-    needsSignal.set(true);
-    return RingMessages.offerRun(memory, run);
   }
 
   private ByteBuffer readRecord(long position) {

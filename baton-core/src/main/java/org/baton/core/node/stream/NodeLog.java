@@ -331,10 +331,6 @@ public final class NodeLog implements BlockLog {
     membersToWake = members;
   }
 
-  boolean isWakeUpPending() {
-    return needsWakeUp;
-  }
-
   void wakeFollowersAfterCommit() {
     needsWakeUp = true;
   }
