@@ -1,5 +1,6 @@
 package org.baton.cli;
 
+import org.baton.cli.operator.UpgradeCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -67,6 +68,7 @@ public final class BatonCommand {
           TailCommand.class,
           EvictCommand.class,
           ShutdownCommand.class,
+          UpgradeCommand.class,
           ArchiveCommand.class,
           CredentialsCommand.class,
           AuthorizeFoundingCommand.class,

@@ -1,5 +1,6 @@
 package org.baton.runtime;
 
+import org.baton.core.state.UpgradeStatus;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -269,6 +270,16 @@ final class RuntimeMember implements ManagedMember {
   @Override
   public long getRefusalCount(Refusal reason) {
     return member.getRefusalCount(reason);
+  }
+
+  @Override
+  public UpgradeStatus getUpgradeStatus() {
+    return member.getUpgradeStatus();
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> requestLevel(int level, String requester) {
+    return member.requestLevel(level, requester);
   }
 
   @Override

@@ -107,8 +107,7 @@ final class LegacyDirectories {
                 record.memberIds(),
                 record.promise(),
                 view,
-                forcedRestart,
-                hasUnverifiedFiles)));
+                forcedRestart, hasUnverifiedFiles, 0)));
   }
 
   private static ViewRecord convertRecord(ViewRecord record, boolean namesViewGenerations) {

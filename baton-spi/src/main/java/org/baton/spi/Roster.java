@@ -34,6 +34,7 @@ public final class Roster {
   private final int voterCount;
   private final List<Integer> voterWeights;
   private final int totalWeight;
+  private final int level;
   private final Roles roles;
   private final List<Peer> archiveMembers;
   private final Map<Long, Integer> ranks;
@@ -62,6 +63,7 @@ public final class Roster {
     this.totalWeight = voterWeights.stream().mapToInt(Integer::intValue).sum();
     this.archiveMembers = archiveMembers;
     this.self = self;
+    this.level = 1;
     this.members = Stream.concat(voters.stream(), learners.stream()).toList();
     this.voterCount = voters.size();
     this.roles = roles;
@@ -75,7 +77,8 @@ public final class Roster {
   }
 
   private Roster(
-      Roster source, Roles roles, List<Peer> archiveMembers, @Nullable Peer[] membersByPosition) {
+      Roster source, Roles roles, List<Peer> archiveMembers, @Nullable Peer[] membersByPosition, int level) {
+    this.level = level;
     this.self = source.self;
     this.members = source.members;
     this.voterCount = source.voterCount;
@@ -102,13 +105,22 @@ public final class Roster {
 
   /** Returns the same members with other roles. */
   public Roster withRoles(Roles newRoles, List<Peer> newArchiveMembers) {
-    return new Roster(this, newRoles, newArchiveMembers, membersByPosition);
+    return new Roster(this, newRoles, newArchiveMembers, membersByPosition, level);
   }
 
   /** {@code memberIds} has each member's id at its {@link #getPosition}, and 0 at vacant ones. */
   public Roster withPositions(List<Long> memberIds) {
     return new Roster(
-        this, roles, archiveMembers, memberIds.stream().map(this::findMember).toArray(Peer[]::new));
+        this, roles, archiveMembers, memberIds.stream().map(this::findMember).toArray(Peer[]::new), level);
+  }
+
+  public Roster withLevel(int newLevel) {
+    return new Roster(this, roles, archiveMembers, membersByPosition, newLevel);
+  }
+
+  /** Returns the group's feature level, which every member supports. It is fixed for an instance. */
+  public int getLevel() {
+    return level;
   }
 
   public Peer getSelf() {

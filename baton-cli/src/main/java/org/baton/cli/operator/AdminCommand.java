@@ -94,6 +94,16 @@ public abstract class AdminCommand implements Callable<Integer> {
     return false;
   }
 
+  /** Returns false, and prints an error, if a member with a majority knows no durable state. */
+  final boolean checkDurableState(MemberReport report) {
+    if (report.status().hasMajority() && report.status().modules().isEmpty()) {
+      console.printError(
+          report.member() + " does not know the durable history yet; retry, or ask another member");
+      return false;
+    }
+    return true;
+  }
+
   private static String describeRestartSteps(PendingRestart pending) {
     List<Peer> missing =
         Stream.concat(pending.missingArchives().stream(), pending.missingVoters().stream())

@@ -1,5 +1,6 @@
 package org.baton.cli.operator;
 
+import org.baton.core.state.Features;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,7 @@ import picocli.CommandLine.ExitCode;
 /** {@code baton history}. */
 @Command(
     name = "history",
-    description = "List the group's recent swaps, oldest first.",
+    description = "List the group's recent swaps and its feature levels, oldest first.",
     exitCodeList = {
       "0:Success.",
       "1:The member has no majority or is still joining, so its history may be out of date.",
@@ -22,12 +23,22 @@ import picocli.CommandLine.ExitCode;
 public final class HistoryCommand extends AdminCommand {
   @Override
   int run(AdminClient client, MemberReport report) throws IOException {
-    if (report.status().hasMajority() && report.status().modules().isEmpty()) {
-      console.printError(
-          report.member() + " does not know the durable history yet; retry, or ask another member");
+    if (!checkDurableState(report)) {
       return EXIT_FAILED;
     }
-    List<SwapRecord> swaps = report.status().swaps();
+    List<SwapRecord> swaps = new ArrayList<>(report.status().swaps());
+    for (Features.LevelChange change : report.upgrade().changes()) {
+      int position = (int) swaps.stream().takeWhile(it -> it.index() <= change.index()).count();
+      swaps.add(
+          position,
+          new SwapRecord(
+              "level-" + change.level(),
+              change.requester(),
+              List.of(),
+              SwapRecord.State.COMPLETED,
+              change.index(),
+              "finalized feature level " + change.level()));
+    }
     List<List<?>> rows = new ArrayList<>();
     rows.add(List.of("REQUEST", "INDEX", "OUTCOME", "REQUESTER", "MODULES", "REASON"));
     for (SwapRecord swap : swaps) {

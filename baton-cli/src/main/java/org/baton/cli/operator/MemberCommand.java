@@ -1,5 +1,9 @@
 package org.baton.cli.operator;
 
+import java.nio.file.Files;
+import org.baton.core.storage.segment.CorruptFileException;
+import org.baton.core.storage.record.MemberRecord;
+import org.baton.core.platform.Release;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,7 +46,7 @@ import picocli.CommandLine.Spec;
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:The member stopped on request, or the settings are valid.",
-      "1:The group refused the member, or it failed.",
+      "1:The group refused or would refuse the member, or it failed.",
       AdminCommand.EXIT_BAD_INPUT_HELP
     })
 public final class MemberCommand implements Callable<Integer> {
@@ -56,7 +60,7 @@ public final class MemberCommand implements Callable<Integer> {
 
   @Option(
       names = "--check",
-      description = "Validate the settings and credentials, print the settings, and exit.")
+      description = "Validate the settings, credentials and feature level, print the settings, and exit.")
   private boolean checkOnly;
 
   @Mixin private MemberOptions options;
@@ -104,10 +108,29 @@ public final class MemberCommand implements Callable<Integer> {
       if (config.dataDirectory().isPresent() && !config.allowsVolatileDataDirectory()) {
         FileDisk.requirePersistence(config.dataDirectory().get());
       }
+      Optional<String> conflict = findLevelConflict(config);
+      if (conflict.isPresent()) {
+        console.printError(conflict.get());
+        return AdminCommand.EXIT_FAILED;
+      }
       printSettings();
       return ExitCode.OK;
     }
     return runDaemon(config);
+  }
+
+  /** Reads the level in the data directory, which a running member may have locked. */
+  private static Optional<String> findLevelConflict(MemberConfig config) throws IOException {
+    Path directory = config.dataDirectory().filter(Files::isDirectory).orElse(null);
+    if (directory == null) {
+      return Optional.empty();
+    }
+    try (FileDisk disk = FileDisk.openReadOnly(directory)) {
+      return MemberRecord.read(disk).flatMap(it -> Release.CURRENT.findConflict(it.level()));
+    } catch (CorruptFileException e) {
+      // A member recovers a damaged record, and then learns the level from the group.
+      return Optional.ofNullable(e.hasUnknownVersion() ? e.getMessage() : null);
+    }
   }
 
   private int runDaemon(MemberConfig config) throws IOException, InterruptedException {

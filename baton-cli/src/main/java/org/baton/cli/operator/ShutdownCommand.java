@@ -26,7 +26,7 @@ public final class ShutdownCommand extends AdminCommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   @Override
-  int run(AdminClient client, MemberReport report) {
+  int run(AdminClient client, MemberReport report) throws AdminClient.RefusedException {
     if (!checkMajority(report, "nothing changed")) {
       return EXIT_FAILED;
     }

@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.core.state.UpgradeStatus;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -67,4 +68,15 @@ public interface ManagedMember extends Member {
    * @return the reason for a refusal, or empty
    */
   CompletableFuture<Optional<String>> requestEviction(long memberId, String reason);
+
+  /** Returns the feature level and the releases in the last durable state. */
+  UpgradeStatus getUpgradeStatus();
+
+  /**
+   * Asks the group once to raise its feature level. Repeat the request until {@link
+   * #getUpgradeStatus} has {@code level}.
+   *
+   * @return the reason for a refusal, or empty
+   */
+  CompletableFuture<Optional<String>> requestLevel(int level, String requester);
 }

@@ -1,5 +1,9 @@
 package org.baton.core.assembly;
 
+import org.baton.core.service.NodeRequest;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.UpgradeStatus;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -291,6 +295,31 @@ public final class StackMember implements ManagedMember {
     return driver
         .getPendingCalls()
         .submitCall(result -> result.accept(driver.requestEviction(removal)));
+  }
+
+  @Override
+  public UpgradeStatus getUpgradeStatus() {
+    return driver.getStatusPublisher().getUpgradeStatus();
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> requestLevel(int level, String requester) {
+    return driver.getPendingCalls().submitCall(result -> result.accept(submitLevel(level, requester)));
+  }
+
+  private Optional<String> submitLevel(int level, String requester) {
+    GroupState state = driver.getStatusPublisher().findExecutedState().orElse(null);
+    if (state == null) {
+      return Optional.of(self + " has not joined a group");
+    }
+    if (state.getLevel() >= level) {
+      return Optional.empty();
+    }
+    Optional<String> refusal = state.findLevelRefusal(level);
+    if (refusal.isEmpty()) {
+      modules.node().submit(new NodeRequest.Submit(new Command.RaiseLevel(state.getEpoch(), level, requester)));
+    }
+    return refusal;
   }
 
   @Override

@@ -32,6 +32,10 @@ public interface Platform {
   /** Returns the generator for the protocol thread. */
   RandomGenerator getRandom();
 
+  default Release getRelease() {
+    return Release.CURRENT;
+  }
+
   default Crowding getCrowding() {
     return Crowding.NONE;
   }

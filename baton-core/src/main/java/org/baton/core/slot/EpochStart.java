@@ -75,8 +75,11 @@ public record EpochStart(
   }
 
   public static EpochStart found(Peer founder, List<ModuleSpec> modules) {
-    return new EpochStart(
-        0, Round.firstOf(0), 0, GroupState.found(founder, modules), Map.of(), Map.of(), 1, 0);
+    return found(GroupState.found(founder, modules));
+  }
+
+  public static EpochStart found(GroupState state) {
+    return new EpochStart(0, Round.firstOf(0), 0, state, Map.of(), Map.of(), 1, 0);
   }
 
   /** Starts a provisional generation, which has no view yet. */

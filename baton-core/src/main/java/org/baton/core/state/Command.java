@@ -184,6 +184,9 @@ public sealed interface Command {
   /** The only voter of {@code revision} leaves. See {@link Durability#isSealed}. */
   record SealView(long revision) implements Command {}
 
+  /** Ends {@code epoch} and starts the next at {@code level}, if every member supports that. */
+  record RaiseLevel(long epoch, int level, String requester) implements Command {}
+
   /** Starts {@link ShutdownPhase#DRAINING}. */
   record Drain() implements Command {}
 

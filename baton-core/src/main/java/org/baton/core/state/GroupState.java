@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import org.baton.core.platform.Release;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,22 +18,27 @@ public record GroupState(
     Membership membership,
     Deployment deployment,
     Optional<Durability> durability,
-    ShutdownPhase shutdown) {
+    ShutdownPhase shutdown, Features features) {
   public GroupState(Membership membership, Deployment deployment, Optional<Durability> durability) {
-    this(membership, deployment, durability, ShutdownPhase.NONE);
+    this(membership, deployment, durability, ShutdownPhase.NONE, Features.UNRECORDED);
   }
 
   /** Returns the first state of a memory-only group. */
   public static GroupState found(Peer founder, List<ModuleSpec> modules) {
-    return new GroupState(
-        Membership.found(founder, 1, List.of()), Deployment.found(modules), Optional.empty());
+    return found(founder, Release.CURRENT, modules);
   }
 
-  /** Returns the first state of a generation, with the modules of this state. */
+  /** The group starts at the highest level of {@code release}. */
+  public static GroupState found(Peer founder, Release release, List<ModuleSpec> modules) {
+    return new GroupState(
+        Membership.found(founder, 1, List.of()), Deployment.found(modules), Optional.empty(), ShutdownPhase.NONE, Features.found(founder, release));
+  }
+
+  /** Returns the first state of a generation, with the modules and the level of this state. */
   public GroupState startGeneration(
-      Peer founder, List<Departure> departures, Durability provisional) {
+      Peer founder, Release release, List<Departure> departures, Durability provisional) {
     Membership first = Membership.found(founder, provisional.record().epoch(), departures);
-    return new GroupState(first, deployment, Optional.of(provisional));
+    return new GroupState(first, deployment, Optional.of(provisional), ShutdownPhase.NONE, features.startGeneration(founder, release));
   }
 
   /** Returns the roster of nodes, as {@code ownNode} sees it. */
@@ -45,14 +51,14 @@ public record GroupState(
             membership.getNodeRoles(),
             membership.listNodesOf(getArchiveMembers()),
             voting.stream().map(node -> node.voterIds().size()).toList())
-        .withPositions(OverlayPositions.listIdsByPosition(membership.nodes()));
+        .withPositions(OverlayPositions.listIdsByPosition(membership.nodes())).withLevel(getLevel());
   }
 
   /** Returns the roster of single members. */
   public Roster createMemberRoster(Peer self) {
 
     return new Roster(
-        self, membership.voters(), membership.learners(), membership.roles(), getArchiveMembers());
+        self, membership.voters(), membership.learners(), membership.roles(), getArchiveMembers()).withLevel(getLevel());
   }
 
   private List<Peer> getArchiveMembers() {
@@ -61,6 +67,21 @@ public record GroupState(
 
   public long getEpoch() {
     return membership.epoch();
+  }
+
+  public int getLevel() {
+    return features.level();
+  }
+
+  /** Explains why a {@link Command.RaiseLevel} to a higher {@code level} would have no effect. */
+  public Optional<String> findLevelRefusal(int level) {
+    if (isProvisional()) {
+      return Optional.of("the group has no view yet");
+    }
+    if (shutdown != ShutdownPhase.NONE || durability.filter(Durability::isSealed).isPresent()) {
+      return Optional.of("the group is shutting down");
+    }
+    return UpgradeStatus.of(this).findConflict(level);
   }
 
   public boolean isArchiving(long memberId) {

@@ -1,9 +1,10 @@
 package org.baton.core.state;
 
+import org.baton.core.platform.Release;
 import org.baton.api.Peer;
 
 /** A member to admit to a node. It creates that node if {@code nodeId} is its own id. */
-public record Joiner(Peer member, long nodeId) {
+public record Joiner(Peer member, long nodeId, Release release) {
   public boolean createsNode() {
     return nodeId == member.id();
   }

@@ -44,6 +44,10 @@ public record Membership(
         List.of(Node.create(founder).promoteLearner(founder.id()).withPosition(0)));
   }
 
+  Membership startNextEpoch() {
+    return new Membership(epoch + 1, voters, learners, roles, departures, nodes);
+  }
+
   /** Tells whether no departure has expired since the founding. */
   public boolean listsAllDepartures() {
     return departures.size() < MAX_DEPARTURES;

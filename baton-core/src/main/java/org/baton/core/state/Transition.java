@@ -28,6 +28,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
     DurabilityEditor views = new DurabilityEditor(current.durability());
     Membership membership = current.membership();
     ShutdownPhase shutdown = current.shutdown();
+    Features features = current.features();
     boolean hasNewDelegate = false;
     for (Command command : commands) {
       switch (command) {
@@ -35,15 +36,26 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.ChangeView change -> {
           // One slot ends at most one epoch.
           if (membership.epoch() == current.getEpoch() && shutdown != ShutdownPhase.STOPPED) {
-            Membership changed = MembershipRules.changeView(membership, change, lastSequences);
+            Membership changed = MembershipRules.changeView(membership, features.filterJoiners(change), lastSequences);
             membership = views.changeView(membership, changed);
+            features = features.updateMembers(membership, change.admitted());
           }
         }
         case Command.CommitView commit -> {
           Command.ChangeView change = commit.change();
           if (membership.epoch() == current.getEpoch() && change.epoch() == current.getEpoch()) {
-            Membership changed = MembershipRules.changeView(membership, change, lastSequences);
+            Membership changed = MembershipRules.changeView(membership, features.filterJoiners(change), lastSequences);
             membership = views.commitView(commit, membership, changed);
+            features = features.updateMembers(membership, change.admitted());
+          }
+        }
+        case Command.RaiseLevel(long epoch, int level, String requester) -> {
+          if (membership.epoch() == current.getEpoch()
+              && epoch == current.getEpoch()
+              && level > features.level()
+              && new GroupState(membership, current.deployment(), views.build(), shutdown, features).findLevelRefusal(level).isEmpty()) {
+            membership = views.changeView(membership, membership.startNextEpoch());
+            features = features.raiseLevel(new Features.LevelChange(level, orderedIndex, requester));
           }
         }
         case Command.PrepareView prepare -> views.prepareView(prepare, membership);
@@ -110,7 +122,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
       editor.abortPendingSwap("the group is shutting down");
     }
     editor.advanceSwap(membership.voters());
-    GroupState next = new GroupState(membership, editor.build(), views.build(), shutdown);
+    GroupState next = new GroupState(membership, editor.build(), views.build(), shutdown, features);
     return new Transition(next.equals(current) ? current : next, swapEvents);
   }
 
@@ -121,7 +133,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         new DeploymentEditor(last.deployment(), recoveredIndex, swapEvents::add);
     editor.inheritModules();
     return new Transition(
-        new GroupState(last.membership(), editor.build(), last.durability()), swapEvents);
+        new GroupState(last.membership(), editor.build(), last.durability(), ShutdownPhase.NONE, last.features()), swapEvents);
   }
 
   private static boolean hasOtherLeader(Membership before, Membership after) {

@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import org.baton.core.platform.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -87,7 +88,7 @@ class NodeTransitionTest {
     apply(
         new Command.ChangeView(
             state.getEpoch(),
-            List.of(new Joiner(createPeer(memberId), nodeId)),
+            List.of(new Joiner(createPeer(memberId), nodeId, Release.CURRENT)),
             List.of(),
             List.of()));
   }

@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import org.baton.core.platform.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -200,7 +201,7 @@ class TransitionTest {
   }
 
   private static List<Joiner> toJoiners(List<Peer> members) {
-    return members.stream().map(member -> new Joiner(member, member.id())).toList();
+    return members.stream().map(member -> new Joiner(member, member.id(), Release.CURRENT)).toList();
   }
 
   private void evict(long memberId) {

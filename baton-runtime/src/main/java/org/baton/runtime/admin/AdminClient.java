@@ -1,5 +1,6 @@
 package org.baton.runtime.admin;
 
+import org.baton.core.state.UpgradeStatus;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.epoll.Epoll;
@@ -256,7 +257,24 @@ public final class AdminClient {
    *
    * @throws UnavailableException if no member has confirmed it; the shutdown may still complete
    */
-  public long shutDownGroup(Duration timeout) throws UnavailableException {
+  public long shutDownGroup(Duration timeout) throws RefusedException, UnavailableException {
+    return askAnyMember(new AdminMessage.ShutDown(), AdminMessage.Stopped.class, timeout).lastIndex();
+  }
+
+  /**
+   * Raises the group's feature level, through the next member if one fails. Call {@link #getStatus}
+   * first to learn the addresses of all members.
+   *
+   * @throws RefusedException if a member does not support {@code level}
+   * @throws UnavailableException if no member has confirmed it; the level may still rise
+   */
+  public UpgradeStatus raiseLevel(int level, Duration timeout)
+      throws RefusedException, UnavailableException {
+    return askAnyMember(new AdminMessage.RaiseLevel(level), AdminMessage.LevelRaised.class, timeout).status();
+  }
+
+  private <T> T askAnyMember(AdminMessage request, Class<T> replyType, Duration timeout)
+      throws RefusedException, UnavailableException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Map<String, String> failures = new LinkedHashMap<>();
     for (String address : addresses) {
@@ -264,8 +282,10 @@ public final class AdminClient {
       if (remaining.isNegative()) {
         break;
       }
-      try (AdminConnection connection = sendRequest(address, new AdminMessage.ShutDown())) {
-        return awaitReply(connection, AdminMessage.Stopped.class, remaining).lastIndex();
+      try (AdminConnection connection = sendRequest(address, request)) {
+        return awaitReply(connection, replyType, remaining);
+      } catch (RefusedException e) {
+        throw e;
       } catch (IOException e) {
         failures.put(address, describeFailure(e));
       }

@@ -1,5 +1,6 @@
 package org.baton.runtime.admin;
 
+import org.baton.core.state.UpgradeStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,9 @@ import org.baton.transport.AdminConnection;
 /**
  * A message of the admin protocol: a version byte, then the {@link Codec} encoding. A connection
  * carries one request and its replies.
+ *
+ * <p>The protocol only grows, and keeps its version, so that the command of one release works on
+ * the members of another.
  */
 sealed interface AdminMessage {
   byte VERSION = 3;
@@ -78,6 +82,11 @@ sealed interface AdminMessage {
 
   /** Answered by periodic {@link Heartbeat}, and then {@link Stopped}. */
   record ShutDown() implements AdminMessage {}
+
+  /** Answered by periodic {@link Heartbeat}, and by {@link LevelRaised} once that is durable. */
+  record RaiseLevel(int level) implements AdminMessage {}
+
+  record LevelRaised(UpgradeStatus status) implements AdminMessage {}
 
   record Stopped(long lastIndex) implements AdminMessage {}
 

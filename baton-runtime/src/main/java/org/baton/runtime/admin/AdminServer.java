@@ -1,5 +1,6 @@
 package org.baton.runtime.admin;
 
+import org.baton.core.platform.Release;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -76,6 +77,7 @@ public final class AdminServer implements Consumer<AdminConnection> {
         case AdminMessage.Send(byte[] payload) -> sendMessage(payload, connection);
         case AdminMessage.Tail() -> streamMessages(connection);
         case AdminMessage.Evict request -> requestEviction(request, connection);
+        case AdminMessage.RaiseLevel(int level) -> raiseLevel(level, connection);
         case AdminMessage.ShutDown() -> {
           LOGGER.warn("The shutdown of the group is requested by {}", getOperator(connection));
           yield awaitReply(member.shutDownGroup(), AdminMessage.Stopped::new, connection);
@@ -88,7 +90,11 @@ public final class AdminServer implements Consumer<AdminConnection> {
           "%s: %s; raise -Xmx to %d times the size of all concurrent requests"
               .formatted(
                   member.getSelf().name(), e.getMessage(), JarLibrary.HEAP_BYTES_PER_JAR_BYTE));
-    } catch (MalformedMessageException | IllegalArgumentException | IllegalStateException e) {
+    } catch (MalformedMessageException e) {
+      return new AdminMessage.Failure(
+          "%s runs %s, and cannot decode the request: %s"
+              .formatted(member.getSelf().name(), Release.CURRENT, e.getMessage()));
+    } catch (IllegalArgumentException | IllegalStateException e) {
       return new AdminMessage.Failure(String.valueOf(e.getMessage()));
     }
   }
@@ -163,6 +169,29 @@ public final class AdminServer implements Consumer<AdminConnection> {
                 .<AdminMessage>map(AdminMessage.Refused::new)
                 .orElseGet(AdminMessage.EvictionRequested::new),
         connection);
+  }
+
+  private AdminMessage raiseLevel(int level, AdminConnection connection)
+      throws IOException, InterruptedException {
+    while (member.getUpgradeStatus().level() < level) {
+      if (!member.getStatus().hasMajority()) {
+        return NO_MAJORITY;
+      }
+      AdminMessage reply =
+          awaitReply(
+              member.requestLevel(level, getOperator(connection)),
+              refusal ->
+                  refusal
+                      .<AdminMessage>map(AdminMessage.Refused::new)
+                      .orElseGet(AdminMessage.Heartbeat::new),
+              connection);
+      if (!(reply instanceof AdminMessage.Heartbeat)) {
+        return reply;
+      }
+      reply.sendTo(connection);
+      Thread.sleep(PROGRESS_INTERVAL_MILLIS);
+    }
+    return new AdminMessage.LevelRaised(member.getUpgradeStatus());
   }
 
   private static String getOperator(AdminConnection connection) {

@@ -1,5 +1,6 @@
 package org.baton.runtime.admin;
 
+import org.baton.core.state.UpgradeStatus;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Baton;
 import org.baton.api.MemberStatus;
@@ -13,13 +14,13 @@ import org.baton.core.member.diagnostics.Diagnostics;
  * @param version the member's version of Baton
  */
 public record MemberReport(
-    Peer member, String version, MemberStatus status, Diagnostics diagnostics) {
+    Peer member, String version, MemberStatus status, Diagnostics diagnostics, UpgradeStatus upgrade) {
   /** See {@link ManagedMember#collectDiagnostics}. */
   public static CompletableFuture<MemberReport> collectFrom(
       ManagedMember member, Diagnostics.Coverage coverage) {
     return member
         .collectDiagnostics(coverage)
         .thenApply(
-            it -> new MemberReport(member.getSelf(), Baton.getVersion(), member.getStatus(), it));
+            it -> new MemberReport(member.getSelf(), Baton.getVersion(), member.getStatus(), it, member.getUpgradeStatus()));
   }
 }

@@ -1,5 +1,6 @@
 package org.baton.runtime.memory;
 
+import org.baton.core.platform.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -55,7 +56,7 @@ public final class NodeDirectory implements AutoCloseable {
   }
 
   /**
-   * Returns a {@link org.baton.api.Peer#sharedMemoryId}. It is equal for the members of one group,
+   * Returns a {@link org.baton.api.Peer#sharedMemoryId}. It is equal for the members of one release, group,
    * host and user that see the same directory and the same monotonic clock.
    */
   public static long computeSharedMemoryId(Path directory, String group, String host) {
@@ -72,7 +73,7 @@ public final class NodeDirectory implements AutoCloseable {
       List<Object> identity =
           List.of(
               FORMAT_VERSION,
-              group,
+ Release.CURRENT, group,
               host,
               NodeFile.getUserId(),
               Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")),

@@ -1,5 +1,6 @@
 package org.baton.simulator.cluster;
 
+import org.baton.core.platform.Release;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
@@ -57,6 +58,8 @@ public final class Cluster {
   private final List<SimulatedMember> incarnations = new ArrayList<>();
   private final Map<Integer, NodeDisk> disks = new HashMap<>();
   private final List<Violation> violations = new ArrayList<>();
+  private final Map<Integer, Release> releases = new HashMap<>();
+  private final List<String> expectedFailures = new ArrayList<>();
   private final Totals totals = new Totals();
   private BiConsumer<Milestone, SimulatedMember> observer = (_, _) -> {};
   private boolean evictionForbidden;
@@ -175,6 +178,24 @@ public final class Cluster {
 
   public void addObserver(BiConsumer<Milestone, SimulatedMember> other) {
     observer = observer.andThen(other);
+  }
+
+  /** Sets the release of the next incarnations at a node. */
+  public void installRelease(int nodeIndex, Release release) {
+    releases.put(nodeIndex, release);
+  }
+
+  Release getRelease(int nodeIndex) {
+    return releases.getOrDefault(nodeIndex, Release.CURRENT);
+  }
+
+  /** A member that fails with {@code text} in its detail is no violation. */
+  public void expectFailures(String text) {
+    expectedFailures.add(text);
+  }
+
+  boolean isFailureExpected(Termination termination) {
+    return expectedFailures.stream().anyMatch(termination.detail()::contains);
   }
 
   /** Makes any eviction of a running member a violation. */
@@ -325,7 +346,9 @@ public final class Cluster {
     MemberConfig config = settings.createConfig(nodeIndex, seeds);
     long id = random.getGenerator().nextLong() | 1;
 
-    long sharedMemoryId = isInOwnContainer(nodeIndex) ? 0 : config.host().hashCode();
+    // Two releases share no memory.
+    long releaseId = (long) (getRelease(nodeIndex).maxLevel() - Release.CURRENT.maxLevel()) << 32;
+    long sharedMemoryId = isInOwnContainer(nodeIndex) ? 0 : config.host().hashCode() ^ releaseId;
     String name = inheritedNames.getOrDefault(nodeIndex, config.name());
     Peer self = new Peer(id, name, config.host(), config.advertisedAddress(), sharedMemoryId);
     // An operator authorizes a node's first start, and only if its seeds cannot.

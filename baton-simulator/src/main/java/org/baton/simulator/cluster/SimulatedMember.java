@@ -1,5 +1,6 @@
 package org.baton.simulator.cluster;
 
+import org.baton.core.state.UpgradeStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -66,8 +67,7 @@ public final class SimulatedMember {
         new SimulatedProcess(
             cluster.getWorld(),
             nodeIndex,
-            self,
-            cluster.getCatalog(),
+            self, cluster.getRelease(nodeIndex), cluster.getCatalog(),
             cluster.findDisk(nodeIndex).orElse(null));
     recorder = new HistoryRecorder(nodeIndex, sink, cluster.getWorld()::getNanos);
     application = new SimulatedApplication(cluster, this);
@@ -155,6 +155,15 @@ public final class SimulatedMember {
   /** Acts as an operator. Only the leader executes the request. */
   public CompletableFuture<Optional<String>> requestEviction(SimulatedMember target) {
     return member.requestEviction(target.getSelf().id(), "an operator evicted it");
+  }
+
+  public UpgradeStatus getUpgradeStatus() {
+    return member.getUpgradeStatus();
+  }
+
+  /** Acts as an operator, once. Returns the reason for a refusal. */
+  public CompletableFuture<Optional<String>> requestLevel(int level) {
+    return member.requestLevel(level, "operator");
   }
 
   public CompletableFuture<Long> shutDownGroup() {
@@ -331,7 +340,7 @@ public final class SimulatedMember {
 
     @Override
     public void onTerminated(Termination termination) {
-      if (SimulatedApplication.isUnexpectedFailure(termination)) {
+      if (SimulatedApplication.isUnexpectedFailure(termination) && !cluster.isFailureExpected(termination)) {
         cluster.reportViolation(
             "member_failed", SimulatedMember.this + ": " + termination.detail());
       }

@@ -1,5 +1,6 @@
 package org.baton.simulator.platform;
 
+import org.baton.core.platform.Release;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -56,6 +57,7 @@ public final class SimulatedProcess implements Platform, Network {
   private final RandomGenerator protocolRandom;
   private final int nodeIndex;
   private final Peer self;
+  private final Release release;
   private final String name;
   private ModuleLoader loader;
   private final @Nullable NodeDisk disk;
@@ -96,8 +98,8 @@ public final class SimulatedProcess implements Platform, Network {
   private boolean shutDown;
 
   /** {@code disk} is null for a memory-only member. */
-  public SimulatedProcess(
-      World world, int nodeIndex, Peer self, ModuleLoader loader, @Nullable NodeDisk disk) {
+  public SimulatedProcess(World world, int nodeIndex, Peer self, Release release, ModuleLoader loader, @Nullable NodeDisk disk) {
+    this.release = release;
     this.disk = disk;
     this.world = world;
     this.events = world.getEvents();
@@ -434,6 +436,11 @@ public final class SimulatedProcess implements Platform, Network {
   public long getEpochMicros() {
     return NANOSECONDS.toMicros(nanoTime() - clockOriginNanos)
         + Math.floorMod(clockOriginNanos, 100);
+  }
+
+  @Override
+  public Release getRelease() {
+    return release;
   }
 
   @Override

@@ -181,6 +181,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     keptJarHashes = Set.copyOf(state.deployment().keptJarHashes());
     Durability previous = durability;
     durability = state.durability().orElse(null);
+    records.recordLevel(state.getLevel());
     isArchiving = state.isArchiving(local.self().id());
     if (isArchiving) {
       mayHaveArchives = true;

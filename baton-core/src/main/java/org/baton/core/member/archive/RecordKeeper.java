@@ -43,6 +43,7 @@ public final class RecordKeeper {
   private List<Long> formerIds = List.of();
   private @Nullable MemberRecord synced;
   private ViewRecord.@Nullable Version markedVersion;
+  private int level;
   private boolean failed;
   private boolean hasMarkerFailed;
 
@@ -114,7 +115,16 @@ public final class RecordKeeper {
   public void recordView(ViewRecord view, List<Long> memberIds) {
     MemberRecord current = latest == null ? MemberRecord.create(local, view) : latest;
     if (!current.view().version().isAfter(view.version())) {
-      latest = current.withView(memberIds, view);
+      latest = current.withView(memberIds, view).raiseLevel(level);
+      writeIfChanged();
+    }
+  }
+
+  /** From now on, the record refuses a release without {@code groupLevel}. */
+  void recordLevel(int groupLevel) {
+    level = groupLevel;
+    if (latest != null && latest.level() < level) {
+      latest = latest.raiseLevel(level);
       writeIfChanged();
     }
   }

@@ -1,5 +1,6 @@
 package org.baton.core.member.delivery;
 
+import org.baton.core.state.UpgradeStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -11,10 +12,11 @@ import org.baton.core.state.GroupState;
 import org.baton.core.state.SwapHistory;
 import org.jspecify.annotations.Nullable;
 
-/** The modules, swap outcomes and departures that no crash can undo. Thread-safe. */
+/** The modules, swap outcomes, departures and feature level that no crash can undo. Thread-safe. */
 final class FinalState {
   private SwapHistory executedHistory = SwapHistory.EMPTY;
   private @Nullable SwapHistory durableHistory;
+  private volatile @Nullable GroupState durableState;
   private volatile List<ModuleSpec> modules = List.of();
   private volatile List<SwapRecord> swaps = List.of();
   private volatile List<Departure> departures = List.of();
@@ -27,6 +29,7 @@ final class FinalState {
   }
 
   synchronized void setDurableState(GroupState state) {
+    durableState = state;
     modules = state.deployment().getModules();
 
     departures = state.membership().departures();
@@ -45,6 +48,11 @@ final class FinalState {
 
   List<Departure> getDepartures() {
     return departures;
+  }
+
+  UpgradeStatus getUpgradeStatus() {
+    GroupState state = durableState;
+    return state == null ? UpgradeStatus.UNKNOWN : UpgradeStatus.of(state);
   }
 
   private void updateSwaps() {

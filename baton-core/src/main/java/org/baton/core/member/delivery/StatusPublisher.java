@@ -1,5 +1,6 @@
 package org.baton.core.member.delivery;
 
+import org.baton.core.state.UpgradeStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -169,6 +170,15 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
   /** Thread-safe. */
   public List<Departure> listExecutedDepartures() {
     return status.departures();
+  }
+
+  /** Thread-safe. */
+  public UpgradeStatus getUpgradeStatus() {
+    return finalState.getUpgradeStatus();
+  }
+
+  public Optional<GroupState> findExecutedState() {
+    return Optional.ofNullable(state);
   }
 
   public SendResolver getResolver() {

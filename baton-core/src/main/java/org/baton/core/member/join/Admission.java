@@ -119,10 +119,11 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
   }
 
   private void answerJoiner(Peer joiner, AdmissionMessage.Apply apply, Membership current) {
+    GroupState group = requireNonNull(state);
     Optional<Departure> departure = current.findDeparture(joiner.id());
     Optional<String> conflict =
         apply.hasState() == hasState
-            ? apply.settings().findConflict(requireNonNull(state))
+            ? apply.release().findConflict(group.getLevel()).or(() -> apply.settings().findConflict(group))
             : Optional.of(LocalMember.describeStateMismatch(hasState));
     if (apply.groupId().isPresent() && !apply.groupId().equals(findGroupId())) {
       channel.send(joiner, new AdmissionMessage.OtherGroup(apply.address()));
@@ -144,26 +145,25 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
     } else {
       sendRedirect(joiner, current);
       if (current.roles().leader().equals(self)) {
-        assignNode(joiner, apply.choice(), current);
+        assignNode(new Joiner(joiner, apply.choice().nodeId(), apply.release()), apply.choice(), current);
       }
     }
   }
 
   /** A joiner is admitted only once it has created its node, or is reading its log. */
-  private void assignNode(Peer joiner, NodeChoice choice, Membership current) {
-    Joiner applicant = new Joiner(joiner, choice.nodeId());
+  private void assignNode(Joiner applicant, NodeChoice choice, Membership current) {
     if (applicant.createsNode() || current.findNode(choice.nodeId()).isPresent()) {
       joiners.add(applicant);
       node.submit(new NodeRequest.Admit(applicant));
     } else {
       channel.send(
-          joiner,
-          new AdmissionMessage.SelectNode(current.epoch(), selectNode(joiner, choice, current)));
+          applicant.member(), new AdmissionMessage.SelectNode(current.epoch(), selectNode(applicant, choice, current)));
     }
   }
 
   /** Returns 0 while another joiner of the same host is creating a node. */
-  private long selectNode(Peer joiner, NodeChoice choice, Membership current) {
+  private long selectNode(Joiner applicant, NodeChoice choice, Membership current) {
+    Peer joiner = applicant.member();
     for (Node candidate : current.nodes().reversed()) {
       if (sharesMemory(joiner, candidate.delegate())
           && !choice.unusableNodeIds().contains(candidate.id())) {
@@ -181,7 +181,7 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
     if (!creator.equals(joiner)) {
       return 0;
     }
-    joiners.add(new Joiner(joiner, joiner.id()));
+    joiners.add(new Joiner(joiner, joiner.id(), applicant.release()));
     return joiner.id();
   }
 

@@ -1,5 +1,6 @@
 package org.baton.core.member.join;
 
+import org.baton.core.platform.Release;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.Peer;
@@ -17,7 +18,7 @@ sealed interface AdmissionMessage {
       boolean hasState,
       Optional<Long> groupId,
       NodeChoice choice,
-      FoundingSettings settings)
+      FoundingSettings settings, Release release)
       implements AdmissionMessage {}
 
   /**

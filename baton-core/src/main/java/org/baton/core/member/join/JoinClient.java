@@ -142,7 +142,7 @@ public final class JoinClient {
             local.hasState(),
             groupId,
             node.getChoice(),
-            FoundingSettings.readFrom(local.config())));
+            FoundingSettings.readFrom(local.config()), local.platform().getRelease()));
   }
 
   /** Ignores any admission from now on. */

@@ -1,5 +1,6 @@
 package org.baton.core.member.restart;
 
+import org.baton.core.platform.Release;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -49,11 +50,16 @@ final class ArchiveReplay implements ReplayPort.Replay {
   private WithheldSwaps withheldSwaps = WithheldSwaps.NONE;
 
   private @Nullable GroupState lastState;
+  private Release release = Release.CURRENT;
   private ReplayObserver observer = (_, _, _) -> {};
 
   ArchiveReplay(Disk disk, StoredHistory history) {
     this.directory = new DataDirectory(disk, stepCount::incrementAndGet);
     this.history = history;
+  }
+
+  void setRelease(Release value) {
+    release = value;
   }
 
   void setObserver(ReplayObserver value) {
@@ -107,7 +113,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
             fenced.soleVoters());
     int archiveSize = forcedArchiveSize.orElse(last.durability().orElseThrow().archiveSize());
     Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
-    GroupState first = last.startGeneration(founder, departures, durability);
+    GroupState first = last.startGeneration(founder, release, departures, durability);
     List<SwapRecord> swaps =
         Stream.concat(withheldSwaps.events().stream(), inherited.swapEvents().stream()).toList();
     return EpochStart.startGeneration(
@@ -135,6 +141,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
       throws IOException {
     try (InputStream input = directory.openSnapshot(extent)) {
       SnapshotHeader header = SnapshotHeader.readFrom(input);
+      checkLevel(header.state());
       lastState = header.state();
       withheldSwaps = header.withheldSwaps();
       senderSequences.putAll(header.senderSequences());
@@ -148,6 +155,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
   private void replaySlot(ArchivedSlot slot, long previousIndex, Application application) {
     GroupState before = requireNonNull(lastState);
     GroupState after = slot.state().orElse(before);
+    checkLevel(after);
     observer.onReplay(previousIndex + slot.countMessages(), after, slot.eventsBefore());
     slot.replayTo(application, previousIndex);
     finishCallbacks();
@@ -158,6 +166,13 @@ final class ArchiveReplay implements ReplayPort.Replay {
     }
     lastState = after;
     withheldSwaps = withheldSwaps.applySlot(slot.eventsBefore(), before, after);
+  }
+
+  /** The power may have failed after an archive had a higher level, and before any record had. */
+  private void checkLevel(GroupState state) {
+    if (state.getLevel() > release.maxLevel()) {
+      throw new IllegalStateException(release.findConflict(state.getLevel()).orElseThrow());
+    }
   }
 
   /** An interrupt status that a callback has left set would close the next file channel. */

@@ -1,5 +1,7 @@
 package org.baton.core.member.restart;
 
+import org.baton.core.state.GroupState;
+import org.baton.core.platform.Release;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -123,8 +125,17 @@ record DirectoryContents(
       throw new IOException(
           "it belongs to the group '" + record.group() + "', not '" + group + "'");
     }
+    checkLevel(record.level(), local);
     if (record.hasState() != local.hasState()) {
       throw new IOException(LocalMember.describeStateMismatch(record.hasState()));
+    }
+  }
+
+  /** A level that is too low may be out of date, because the member was down. */
+  private static void checkLevel(int level, LocalMember local) throws IOException {
+    Release release = local.platform().getRelease();
+    if (level > release.maxLevel()) {
+      throw new IOException(release.findConflict(level).orElseThrow());
     }
   }
 
@@ -138,9 +149,11 @@ record DirectoryContents(
     if (!local.hasState() && directory.hasApplicationBytes(snapshot.get())) {
       throw new IOException(LocalMember.describeStateMismatch(true));
     }
-    ViewRecord view = directory.readLastState(snapshot.get()).durability().orElseThrow().record();
+    GroupState state = directory.readLastState(snapshot.get());
+    checkLevel(state.getLevel(), local);
+    ViewRecord view = state.durability().orElseThrow().record();
     return new DirectoryContents(
-        directory, Optional.of(MemberRecord.create(local, view)), inventory);
+        directory, Optional.of(MemberRecord.create(local, view).raiseLevel(state.getLevel())), inventory);
   }
 
   /** See {@link MemberRecord.ForcedRestart}. A crash in this method changes no later result. */

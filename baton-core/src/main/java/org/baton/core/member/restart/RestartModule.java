@@ -231,7 +231,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
                         records.getKnownVersion(it.view().version()),
                         it.findOwner(),
                         it.findHasState(),
-                        it.view().findCommittedHead())),
+                        it.view().findCommittedHead(), it.level())),
         findValidRecord()
             .filter(_ -> !records.hasFailed())
             .map(
@@ -518,7 +518,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
       return;
     }
     if (table == null) {
-      if (!suitsGroup(inquiry.status())) {
+      if (!suitsGroup(source, inquiry.status())) {
         return;
       }
       candidate = inquiry.status().candidate().or(() -> candidate);
@@ -537,14 +537,19 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
       return false;
     }
     resignationCount = Math.max(resignationCount, status.resignationCount());
-    return suitsGroup(status) && !yieldsTo(source, status);
+    return suitsGroup(source, status) && !yieldsTo(source, status);
   }
 
   /**
    * A directory that has lost its record must not store the {@code hasState} of a wrong
-   * application.
+   * application. Nor may a release take part that cannot read the history.
    */
-  private boolean suitsGroup(RestartStatus other) {
+  private boolean suitsGroup(Peer source, RestartStatus other) {
+    if (getPhase() == Phase.WAITING
+        && !startup.verifyLevel(source, other.known().map(RestartStatus.Known::level).orElse(0))) {
+      participating = false;
+      return false;
+    }
     if (getPhase() == Phase.WAITING
         && records.getLatest().flatMap(MemberRecord::findHasState).isEmpty()) {
       participating =

@@ -1,5 +1,7 @@
 package org.baton.core.member.restart;
 
+import org.baton.core.state.GroupState;
+import org.baton.core.platform.Release;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -138,6 +140,7 @@ public final class Startup {
     joinClient.stopApplying();
     replayedRestart = Optional.of(restart);
     replay.setObserver(replayObserver);
+    replay.setRelease(local.platform().getRelease());
     application.replay(
         target -> {
           try {
@@ -184,8 +187,7 @@ public final class Startup {
             restart,
             fenced,
             settings.findArchiveSize().filter(_ -> restart.forced()));
-    settings
-        .findConflict(start.state())
+    local.platform().getRelease().findConflict(start.state().getLevel()).or(() -> settings.findConflict(start.state()))
         .map(conflict -> new Termination(Termination.Cause.FAILED, conflict))
         .ifPresentOrElse(terminator, () -> node.enter(start));
   }
@@ -198,6 +200,16 @@ public final class Startup {
               Termination.Cause.FAILED, LocalMember.describeStateMismatch(groupHasState)));
     }
     return groupHasState == local.hasState();
+  }
+
+  /** Returns false, and terminates this member, if {@code source} has been at an unknown level. */
+  boolean verifyLevel(Peer source, int level) {
+    Release release = local.platform().getRelease();
+    if (level > release.maxLevel()) {
+      String reason = "refused by " + source + ": " + release.findConflict(level).orElseThrow();
+      terminator.accept(new Termination(Termination.Cause.FAILED, reason));
+    }
+    return level <= release.maxLevel();
   }
 
   /** Deletes the archives of an unused forced restart, so that the next start reverts it. */
@@ -264,7 +276,8 @@ public final class Startup {
   private void foundGroup() {
     application.skipRestore();
     Peer self = local.self();
-    EpochStart start = EpochStart.found(self, local.config().modules());
+    Release release = local.platform().getRelease();
+    EpochStart start = EpochStart.found(GroupState.found(self, release, local.config().modules()));
     if (local.platform().getDisk().isPresent()) {
       ViewRecord record =
           new ViewRecord(
@@ -280,7 +293,7 @@ public final class Startup {
           Durability.createProvisional(local.config().archiveMembers(), Optional.empty(), record);
       start =
           EpochStart.startGeneration(
-              start.state().startGeneration(self, List.of(), durability), Optional.empty());
+              start.state().startGeneration(self, release, List.of(), durability), Optional.empty());
     }
     node.enter(start);
   }

@@ -1,5 +1,6 @@
 package org.baton.core.node.stream;
 
+import org.baton.core.state.Features;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -58,14 +59,13 @@ final class StreamEncoder {
       Optional<Deployment> deployment,
       Optional<Durability> durability,
       Map<Long, Long> senderSequences,
-      ShutdownPhase shutdown) {
+      ShutdownPhase shutdown, Optional<Features> features) {
     StreamRecord.NextState applyTo(GroupState previous) {
       GroupState state =
           new GroupState(
               membership.orElse(previous.membership()),
               deployment.orElse(previous.deployment()),
-              durability.or(previous::durability),
-              shutdown);
+              durability.or(previous::durability), shutdown, features.orElse(previous.features()));
       return new StreamRecord.NextState(state, senderSequences);
     }
   }
@@ -149,7 +149,7 @@ final class StreamEncoder {
         findChange(next.state(), GroupState::deployment),
         findChange(next.state(), GroupState::durability).flatMap(durability -> durability),
         next.senderSequences(),
-        next.state().shutdown());
+        next.state().shutdown(), findChange(next.state(), GroupState::features));
   }
 
   private <T> Optional<T> findChange(GroupState state, Function<GroupState, T> getPart) {

@@ -1,5 +1,6 @@
 package org.baton.core.storage.record;
 
+import org.baton.core.platform.Release;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,6 +27,7 @@ import org.baton.spi.codec.MalformedMessageException;
  * @param memberIds the members that have used this directory, oldest first
  * @param promise the highest restart to which the earlier ones of them have agreed
  * @param hasUnverifiedFiles ignored. Release 0.3.0 stored it, so later fields must follow it
+ * @param level the highest feature level at which a member has used this directory
  */
 public record MemberRecord(
     String group,
@@ -34,7 +36,7 @@ public record MemberRecord(
     Ballot promise,
     ViewRecord view,
     Optional<ForcedRestart> forcedRestart,
-    boolean hasUnverifiedFiles) {
+    boolean hasUnverifiedFiles, int level) {
   private static final byte FORMAT_VERSION = 4;
   public static final String FILE_NAME = "view";
   private static final VersionedCodec<MemberRecord> CODEC =
@@ -58,6 +60,10 @@ public record MemberRecord(
     }
   }
 
+  public MemberRecord {
+    level = Math.max(level, Release.FIRST_LEVEL);
+  }
+
   /** Creates a record without identities. */
   public static MemberRecord create(LocalMember local, ViewRecord view) {
     return new MemberRecord(
@@ -66,8 +72,7 @@ public record MemberRecord(
         List.of(),
         new Ballot(0, 0),
         view,
-        Optional.empty(),
-        false);
+        Optional.empty(), false, Release.FIRST_LEVEL);
   }
 
   public static Optional<MemberRecord> read(Disk disk) throws IOException {
@@ -125,31 +130,36 @@ public record MemberRecord(
             promise,
             view.withSecondCopy(true),
             forcedRestart,
-            hasUnverifiedFiles)
+            hasUnverifiedFiles, level)
         : this;
   }
 
   public MemberRecord dropIdsUpTo(long memberId) {
     List<Long> laterIds = memberIds.subList(memberIds.indexOf(memberId) + 1, memberIds.size());
     return new MemberRecord(
-        group, hasState, List.copyOf(laterIds), promise, view, forcedRestart, hasUnverifiedFiles);
+        group, hasState, List.copyOf(laterIds), promise, view, forcedRestart, hasUnverifiedFiles, level);
   }
 
   public MemberRecord withPromise(Ballot ballot) {
     return new MemberRecord(
-        group, hasState, memberIds, ballot, view, forcedRestart, hasUnverifiedFiles);
+        group, hasState, memberIds, ballot, view, forcedRestart, hasUnverifiedFiles, level);
+  }
+
+  public MemberRecord raiseLevel(int minLevel) {
+    return new MemberRecord(
+        group, hasState, memberIds, promise, view, forcedRestart, hasUnverifiedFiles, Math.max(level, minLevel));
   }
 
   public MemberRecord beginForcedRestart(Restart restart) {
     ForcedRestart forced = new ForcedRestart(restart.generation(), restart.recoveredIndex(), view);
     return new MemberRecord(
-        group, hasState, memberIds, promise, view, Optional.of(forced), hasUnverifiedFiles);
+        group, hasState, memberIds, promise, view, Optional.of(forced), hasUnverifiedFiles, level);
   }
 
   public MemberRecord revertForcedRestart() {
     ViewRecord replaced = forcedRestart.orElseThrow().replacedView();
     return new MemberRecord(
-        group, hasState, memberIds, promise, replaced, Optional.empty(), hasUnverifiedFiles);
+        group, hasState, memberIds, promise, replaced, Optional.empty(), hasUnverifiedFiles, level);
   }
 
   public MemberRecord withView(List<Long> addedIds, ViewRecord next) {
@@ -167,6 +177,6 @@ public record MemberRecord(
             it -> it.generation() == next.version().generation() && next.listVoters().size() == 1);
 
     return new MemberRecord(
-        group, hasState, List.copyOf(ids), promise, next, forced, hasUnverifiedFiles);
+        group, hasState, List.copyOf(ids), promise, next, forced, hasUnverifiedFiles, level);
   }
 }

@@ -1,5 +1,6 @@
 package org.baton.core.storage.record;
 
+import org.baton.core.platform.Release;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -60,8 +61,7 @@ final class V2Migration {
         old.memberIds(),
         new MemberRecord.Ballot(old.promise().generation(), old.promise().founderId()),
         toViewRecord(old.view()),
-        Optional.empty(),
-        false);
+        Optional.empty(), false, Release.FIRST_LEVEL);
   }
 
   static SnapshotHeader decodeSnapshotHeader(byte[] bytes) {

@@ -76,7 +76,7 @@ class RestartStatusTableTest {
             record.version(),
             Optional.empty(),
             Optional.empty(),
-            record.findCommittedHead());
+            record.findCommittedHead(), 1);
     table.addStatus(
         createPeer(memberId),
         new RestartStatus(
