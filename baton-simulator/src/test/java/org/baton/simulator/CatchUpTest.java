@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Members whose backlog is several times {@code retentionBytes}. The load is 1 MB/s. */
 class CatchUpTest {
   private static final int RETENTION_BYTES = 4 << 20;
+  private static final int LOG_BYTES = 12 << 20;
   private static final Workload.Settings LOAD = new Workload.Settings(200, 1, 1, 10_000, 0, 0);
   private static final Duration FAULT_DURATION = Duration.ofSeconds(20);
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
@@ -40,7 +41,7 @@ class CatchUpTest {
     runScript(
         cluster -> {
           SimulatedMember laggard =
-              archives ? listArchiving(cluster).getLast() : selectNonArchiving(cluster);
+              archives ? deposeArchivingDelegate(cluster) : selectNonArchiving(cluster);
           cluster.getFaults().slowConsumer(laggard, MESSAGE_COST, FAULT_DURATION);
 
           assertGroupIsUnaffected(cluster, laggard);
@@ -199,6 +200,7 @@ class CatchUpTest {
             .withBuffers(2 << 20, RETENTION_BYTES)
             .withArchive(new ClusterSettings.Archive(3, 1 << 20, historyBytes)),
         cluster -> {
+          cluster.getMembers().forEach(it -> Scripts.setLogBytes(cluster, it, LOG_BYTES));
           cluster.getWorkload().start(LOAD);
           script.accept(cluster);
         });
@@ -206,6 +208,19 @@ class CatchUpTest {
 
   private static SimulatedMember selectNonArchiving(Cluster cluster) {
     return listOthers(cluster, listArchiving(cluster)).getLast();
+  }
+
+  /** Returns an archive member that is a follower. */
+  private static SimulatedMember deposeArchivingDelegate(Cluster cluster) {
+    SimulatedMember member =
+        cluster.listDelegates().reversed().stream()
+            .filter(SimulatedMember::isArchiveMember)
+            .findFirst()
+            .orElseThrow();
+    cluster.getFaults().pause(member, Duration.ofMillis(300));
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.listDelegates()).doesNotContain(member);
+    return member;
   }
 
   /** Its restore returns only after the fault. */

@@ -12,6 +12,7 @@ import static org.baton.simulator.RestartScripts.restart;
 import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
 
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -290,6 +291,29 @@ final class DurabilityTest {
                 .hasSizeLessThan(2);
           }
           assertThat(cluster.sumCounter("archive_snapshots")).isGreaterThan(earlierCount + 2);
+          cluster.setObserver((_, _) -> {});
+        });
+  }
+
+  @Test
+  void archivesWriteTheirSnapshotsOneAtATime() {
+    runScript(
+        withFrequentSnapshots(5),
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(1));
+          Duration writeTime = Duration.ofMillis(300);
+          listArchiving(cluster).forEach(it -> cluster.getFaults().slowDisk(it, writeTime, FOREVER));
+          List<Long> startNanos = new ArrayList<>();
+          onSnapshot(cluster, _ -> startNanos.add(cluster.getWorld().getEvents().getNanos()));
+
+          cluster.getWorkload().start(LARGE_MESSAGES);
+          cluster.runFor(Duration.ofSeconds(10));
+
+          assertThat(startNanos).hasSizeGreaterThan(5);
+          for (int index = 1; index < startNanos.size(); index++) {
+            assertThat(startNanos.get(index) - startNanos.get(index - 1))
+                .isGreaterThan(writeTime.toNanos());
+          }
           cluster.setObserver((_, _) -> {});
         });
   }

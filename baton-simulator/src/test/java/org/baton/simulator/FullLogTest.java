@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import static org.baton.simulator.Scripts.setLogBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -83,13 +84,6 @@ final class FullLogTest {
 
           awaitAcceptance(cluster, senders, messageCount + 1);
         });
-  }
-
-  private static void setLogBytes(Cluster cluster, SimulatedMember member, long byteCount) {
-    cluster
-        .getWorld()
-        .findNode(member.getSelf().id())
-        .ifPresent(node -> node.setLogCapacityBytes(byteCount));
   }
 
   private static void awaitAcceptance(

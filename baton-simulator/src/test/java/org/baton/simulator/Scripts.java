@@ -133,4 +133,12 @@ public final class Scripts {
         .filter(other -> !other.equals(member))
         .noneMatch(other -> other.getApplication().getView().members().contains(member.getSelf()));
   }
+
+  /** Resizes the log of the member's node. */
+  public static void setLogBytes(Cluster cluster, SimulatedMember member, long byteCount) {
+    cluster
+        .getWorld()
+        .findNode(member.getSelf().id())
+        .ifPresent(node -> node.setLogCapacityBytes(byteCount));
+  }
 }

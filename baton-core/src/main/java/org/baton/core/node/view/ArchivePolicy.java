@@ -83,9 +83,8 @@ final class ArchivePolicy {
         .filter(it -> durability.nomineeIds().contains(it.id()))
         .forEach(candidates::add);
     healthy.stream().filter(it -> archivingIds.contains(it.id())).forEach(candidates::add);
-    // A delegate needs two hand-offs between threads for a sync, and a follower five. The last
-    // ranks
-    // have the fewest other duties. A lagging application would delay the snapshot.
+    // A sync takes two hand-offs between threads on a delegate, and five on a follower.
+    // The last ranks have the fewest other duties. A lagging application would delay the snapshot.
     Set<Peer> delegates =
         membership.nodes().stream().map(Node::delegate).collect(Collectors.toSet());
     healthy.reversed().stream()
