@@ -36,6 +36,7 @@ import org.slf4j.Logger;
 final class RuntimePlatform implements Platform {
   private static final Logger LOG = PlainTextLogger.getLogger(RuntimePlatform.class);
   private static final Duration DISK_CLOSE_TIMEOUT = Duration.ofSeconds(3);
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
 
   /** bin/member-options sets the property. */
@@ -208,7 +209,7 @@ final class RuntimePlatform implements Platform {
 
   @Override
   public long getMaxHeapBytes() {
-    return Runtime.getRuntime().maxMemory();
+    return MAX_HEAP_BYTES;
   }
 
   @Override

@@ -23,14 +23,14 @@ public final class LogReader extends LogView {
   public boolean refresh(long maxEnd) {
     synchronized (memory) {
       Head head = memory.readHead();
-      if (!isOpen() || head.state().start() > getEnd() || !loadSegments(head, this::isRetained)) {
+      if (!isOpen() || head.state().start() > getEnd() || !loadSegments(head)) {
         return false;
       }
       long end = findSegmentBoundary(maxEnd);
       if (end > getEnd()) {
         // A writer publishes a start before it reads the pins, so one of the two sees the other.
         pin.setEnd(end);
-        if (!isRetained()) {
+        if (!isIntact()) {
           pin.setEnd(getEnd());
           return false;
         }
@@ -63,7 +63,8 @@ public final class LogReader extends LogView {
     advanceStart(position);
   }
 
-  private boolean isRetained() {
+  @Override
+  boolean isIntact() {
     return memory.getState().start() <= getEnd();
   }
 }

@@ -25,8 +25,7 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
   final NodeRegion region;
   final Pin pin;
 
-  /** Maps the position of each segment's first record to the segment's address. */
-  private final TreeMap<Long, Long> segments = new TreeMap<>();
+  private final SegmentTable segments = new SegmentTable();
 
   private volatile long start;
   private long end;
@@ -108,15 +107,15 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
 
   /**
    * Finds the segments up to the end of {@code head}, from the last one backwards. It stops and
-   * returns false once {@code isIntact}, which follows each read of a segment, is false.
+   * returns false once {@link #isIntact}, which follows each read of a segment, is false.
    */
-  final boolean loadSegments(Head head, BooleanSupplier isIntact) {
+  final boolean loadSegments(Head head) {
     long address = head.lastSegmentAddress();
     for (long position = head.state().end(); position > loadedEnd; ) {
       position = region.readHeader(address);
       long previousAddress = region.readBody(address, Long.BYTES).getLong(0);
       VarHandle.acquireFence();
-      if (!isIntact.getAsBoolean()) {
+      if (!isIntact()) {
         return false;
       }
       addSegment(position, address);
@@ -126,18 +125,16 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
     return true;
   }
 
+  /** Tells whether the log still has the records after this view. */
+  abstract boolean isIntact();
+
   /** Returns the first start of a segment from {@code position} on, or the end of the last one. */
   final long findSegmentBoundary(long position) {
-    return requireNonNullElse(segments.ceilingKey(position), loadedEnd);
+    return segments.getPosition(segments.findFloorIndex(position - 1) + 1, loadedEnd);
   }
 
   final void addSegment(long position, long address) {
-    if (segments.put(position, address) == null) {
-      Long firstNeeded = segments.floorKey(start);
-      if (firstNeeded != null) {
-        segments.headMap(firstNeeded).clear();
-      }
-    }
+    segments.addSegment(position, address, start);
   }
 
   final void setEnd(long position) {
@@ -150,11 +147,10 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
           "position " + position + " is outside the pinned range from " + start + " to " + end);
     }
     if (position < cachedStart || position >= cachedEnd) {
-      Map.Entry<Long, Long> segment = requireNonNull(segments.floorEntry(position));
-      Long nextStart = segments.higherKey(position);
-      cachedStart = segment.getKey();
-      cachedEnd = nextStart == null ? end : nextStart;
-      cachedOffset = segment.getValue() + SEGMENT_HEADER_BYTES - cachedStart;
+      int index = segments.findFloorIndex(position);
+      cachedStart = segments.getPosition(index, end);
+      cachedEnd = segments.getPosition(index + 1, end);
+      cachedOffset = segments.getAddress(index) + SEGMENT_HEADER_BYTES - cachedStart;
     }
     return position + cachedOffset;
   }

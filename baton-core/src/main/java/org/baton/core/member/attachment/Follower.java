@@ -85,6 +85,7 @@ public final class Follower {
   private long signalNanos;
 
   private final Queue<RawRecord> rawRecords = new ConcurrentLinkedQueue<>();
+  private final Predicate<RawRecord> needsNoModules = this::needsNoModules;
   private final LogPins pins;
   private final AtomicBoolean isHandedOver = new AtomicBoolean();
   private volatile long fetchedNanos;
@@ -303,7 +304,7 @@ public final class Follower {
         if (type == RecordTypes.SKIPPED) {
           endOverrun();
         }
-        if (RecordTypes.isStream(type) && !isOverrun) {
+        if (RecordTypes.isStream(type) && !isOverrun && !isForAnotherMember(type)) {
           rawRecords.add(
               new RawRecord(
                   type,
@@ -336,6 +337,12 @@ public final class Follower {
       pins.releaseRecords(port.backlog().getReleasedSlot());
       reader.close();
     }
+  }
+
+  /** Tests the record at {@link #readPosition}. */
+  private boolean isForAnotherMember(int type) {
+    return type == RecordTypes.ADDRESSED_NOTICE
+        && reader.read(readPosition).getLong(0) != memory.getOwnSlot().getMemberId();
   }
 
   /** No record is queued, so nothing refers to the reader's view except the pinned slots. */
@@ -375,18 +382,19 @@ public final class Follower {
     }
     boolean wasStateDurable = consumer.isStateDurable();
     consumer.beginBatch();
-    boolean isComplete =
-        consumeRecords(
-            record ->
-                hasReadStream
-                    && record.type() != RecordTypes.EXECUTED_WITH_STATE
-                    && record.type() != RecordTypes.SKIPPED
-                    && !consumer.isArchiving());
-    consumer.endNodeThreadBatch();
+    boolean isComplete = consumeRecords(needsNoModules);
+    consumer.endBatchWithoutModules();
     if (!isComplete || consumer.isStateDurable() != wasStateDurable) {
       isHandedOver.set(true);
       platform.getProtocolExecutor().execute(() -> {});
     }
+  }
+
+  private boolean needsNoModules(RawRecord record) {
+    return hasReadStream
+        && record.type() != RecordTypes.EXECUTED_WITH_STATE
+        && record.type() != RecordTypes.SKIPPED
+        && !consumer.isArchiving();
   }
 
   /** Returns false if it has stopped at a record that does not match {@code filter}. */
@@ -412,6 +420,8 @@ public final class Follower {
       case RecordTypes.DURABLE -> applyRecord(StreamDecoder.decodeDurable(body), publishedNanos);
       case RecordTypes.NOTICE, RecordTypes.SKIPPED ->
           applyRecord(StreamDecoder.decodeNotice(body), publishedNanos);
+      case RecordTypes.ADDRESSED_NOTICE ->
+          applyRecord(StreamDecoder.decodeNotice(body.position(Long.BYTES)), publishedNanos);
       default -> {
         var executed = decoder.decodeSlot(body, consumer.findState());
         pinSlot(executed.slot(), body, record.endPosition());

@@ -120,11 +120,11 @@ public final class StreamConsumer {
   /** Ends a batch of the protocol thread, which has published the status. */
   public synchronized void endBatch() {
     hasUnpublishedState = false;
-    endNodeThreadBatch();
+    endBatchWithoutModules();
   }
 
   /** The protocol thread may be within a batch of its own. */
-  public synchronized void endNodeThreadBatch() {
+  public synchronized void endBatchWithoutModules() {
     boolean isLeaseValid = majorityDeadlineNanos - clock.getAsLong() > 0;
     if (gate != null && isLeaseValid != hasMajority) {
       hasMajority = isLeaseValid;

@@ -6,6 +6,10 @@ public final class RecordTypes {
   public static final int BLOCK = 1;
 
   // The stream. See StreamEncoder.
+
+  /** A notice after the id of the only member that reads it. */
+  public static final int ADDRESSED_NOTICE = 2;
+
   public static final int EXECUTED = 3;
   public static final int DURABLE = 4;
   public static final int NOTICE = 5;
@@ -36,6 +40,6 @@ public final class RecordTypes {
   private RecordTypes() {}
 
   public static boolean isStream(int type) {
-    return type >= EXECUTED && type <= SKIPPED;
+    return type >= ADDRESSED_NOTICE && type <= SKIPPED;
   }
 }

@@ -130,7 +130,7 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
   }
 
   private void assertSlotWaitsForTheProtocolThread(StreamConsumer consumer) {
-    consumer.endNodeThreadBatch();
+    consumer.endBatchWithoutModules();
     assertThat(queue.getConsumedSlot()).isZero();
 
     consumer.endBatch();
