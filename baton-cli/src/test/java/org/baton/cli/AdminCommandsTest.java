@@ -148,9 +148,12 @@ class AdminCommandsTest extends AdminTestBase {
     assertThat(run("swap", "--remove=smallest-first").assertExitCode(1).output())
         .contains("ranked-order requires the service Ranking, which no module provides");
     assertBadInput("no provider or interceptor named 'typo'", "swap", "--remove=typo");
-    run("swap", "sequencer").assertExitCode(0);
-    assertThat(members.getFirst().getStatus().modules())
-        .allSatisfy(module -> assertThat(module.components()).isEmpty());
+    String example = ExampleJar.copyAtomicBroadcast(directory).build();
+    String[] swap = {"swap", "--jar", example, "--module=atomic-broadcast", "--module=raft-consensus"};
+    assertThat(run(swap).assertExitCode(0).output())
+        .containsPattern("completed: atomic-broadcast@\\w+\\+raft-consensus@\\w+ active");
+    assertThat(run("swap", "sequencer").assertExitCode(0).output())
+        .contains("completed: sequencer active");
   }
 
   @Test

@@ -22,6 +22,11 @@ final class ModuleNames {
       return description.name();
     }
 
+    private boolean requiresComponentOf(ModuleSpec spec) {
+      List<String> provided = spec.components().stream().map(ModuleSpec.Component::service).toList();
+      return services.required().stream().map(Service::name).anyMatch(provided::contains);
+    }
+
     /** Describes what only one module of a swap can be. */
     private String describeRole() {
       String kind = Console.formatEnum(description.kind());
@@ -52,8 +57,7 @@ final class ModuleNames {
 
   /**
    * Returns a spec for each kind that the command changes. A component joins or changes the {@code
-   * active} modules. A main module keeps their components if it declares a service, and otherwise
-   * runs without them.
+   * active} modules. A main module keeps their components if it requires the service of one, and otherwise runs without them.
    */
   static List<ModuleSpec> createSpecs(
       List<Candidate> modules,
@@ -82,7 +86,7 @@ final class ModuleNames {
         (module, part) -> {
           if (module.services().role() == ModuleServices.Role.MAIN) {
             ModuleSpec base = bases.getOrDefault(part.kind(), part);
-            boolean keepsComponents = !module.services().required().isEmpty();
+            boolean keepsComponents = module.requiresComponentOf(base);
             specs.put(part.kind(), keepsComponents ? part.withComponents(base.components()) : part);
           }
         });
