@@ -37,6 +37,10 @@ public final class StackCommand extends AdminCommand {
               Console.formatList(module.requiredServices())));
     }
     console.printReport(modules, Console.formatTable(rows));
+    if (modules.stream().allMatch(module -> module.state() == ModuleBindings.State.FIXED)) {
+      console.printProgress(
+          "only a host's delegate runs the swappable modules; 'baton status' shows the delegates");
+    }
     return checkMajority(report, "its modules may be out of date") ? ExitCode.OK : EXIT_FAILED;
   }
 }
