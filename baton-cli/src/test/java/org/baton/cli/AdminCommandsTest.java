@@ -149,7 +149,9 @@ class AdminCommandsTest extends AdminTestBase {
         .contains("ranked-order requires the service Ranking, which no module provides");
     assertBadInput("no provider or interceptor named 'typo'", "swap", "--remove=typo");
     String example = ExampleJar.copyAtomicBroadcast(directory).build();
-    String[] swap = {"swap", "--jar", example, "--module=atomic-broadcast", "--module=raft-consensus"};
+    String[] swap = {
+      "swap", "--jar", example, "--module=atomic-broadcast", "--module=raft-consensus"
+    };
     assertThat(run(swap).assertExitCode(0).output())
         .containsPattern("completed: atomic-broadcast@\\w+\\+raft-consensus@\\w+ active");
     assertThat(run("swap", "sequencer").assertExitCode(0).output())

@@ -23,7 +23,8 @@ final class ModuleNames {
     }
 
     private boolean requiresComponentOf(ModuleSpec spec) {
-      List<String> provided = spec.components().stream().map(ModuleSpec.Component::service).toList();
+      List<String> provided =
+          spec.components().stream().map(ModuleSpec.Component::service).toList();
       return services.required().stream().map(Service::name).anyMatch(provided::contains);
     }
 
@@ -57,7 +58,8 @@ final class ModuleNames {
 
   /**
    * Returns a spec for each kind that the command changes. A component joins or changes the {@code
-   * active} modules. A main module keeps their components if it requires the service of one, and otherwise runs without them.
+   * active} modules. A main module keeps their components if it requires the service of one, and
+   * otherwise runs without them.
    */
   static List<ModuleSpec> createSpecs(
       List<Candidate> modules,
