@@ -13,6 +13,7 @@ import org.baton.core.service.Group;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.slot.SmallGroups;
 import org.baton.core.state.Command;
 import org.baton.core.state.Command.Credit;
 import org.baton.core.state.GroupState;
@@ -94,6 +95,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
       return;
     }
     roster = newRoster;
+    voteReporter.setSendsDecidedVotes(SmallGroups.isSmall(newRoster));
     settings = newSettings;
     pacer.configure(newSettings);
     timeout.configure(newSettings, newRoster);
@@ -173,7 +175,9 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   }
 
   private void trackSentSlot(long slotIndex, List<Peer> children, List<Peer> relays) {
-    decisionSender.coverSlot(slotIndex, children);
+    if (!SmallGroups.isSmall(requireNonNull(roster))) {
+      decisionSender.coverSlot(slotIndex, children);
+    }
     childMonitor.recordSlot(slotIndex, children, relays);
   }
 
