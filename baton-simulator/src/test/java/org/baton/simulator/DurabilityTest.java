@@ -12,8 +12,8 @@ import static org.baton.simulator.RestartScripts.restart;
 import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
 
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -302,7 +302,8 @@ final class DurabilityTest {
         cluster -> {
           cluster.runFor(Duration.ofSeconds(1));
           Duration writeTime = Duration.ofMillis(300);
-          listArchiving(cluster).forEach(it -> cluster.getFaults().slowDisk(it, writeTime, FOREVER));
+          listArchiving(cluster)
+              .forEach(it -> cluster.getFaults().slowDisk(it, writeTime, FOREVER));
           List<Long> startNanos = new ArrayList<>();
           onSnapshot(cluster, _ -> startNanos.add(cluster.getWorld().getEvents().getNanos()));
 

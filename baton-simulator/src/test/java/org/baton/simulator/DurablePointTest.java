@@ -79,7 +79,9 @@ final class DurablePointTest {
         .getNetwork()
         .setInterceptor(
             frame ->
-                channelIds.contains(Scripts.getChannelId(frame)) ? Scripts.dropFrame(frame) : frame);
+                channelIds.contains(Scripts.getChannelId(frame))
+                    ? Scripts.dropFrame(frame)
+                    : frame);
   }
 
   private static void assertAllDeliveredUpTo(Cluster cluster, long index) {

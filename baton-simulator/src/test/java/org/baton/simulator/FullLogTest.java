@@ -1,7 +1,7 @@
 package org.baton.simulator;
 
-import static org.baton.simulator.Scripts.setLogBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.Scripts.setLogBytes;
 
 import java.time.Duration;
 import java.util.List;
