@@ -29,17 +29,22 @@ final class AotCache {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
   private static final int TRAINED_INDEX = 1;
 
-  /** The rate after the end only makes the members warm up, so that the cache covers that too. */
+  /**
+   * The trained member is the leader for most of the run, because a method that the optimizing
+   * compiler has not reached here needs 50,000 calls to reach it later. The rate after the end only
+   * makes the members warm up, so that the cache covers that too.
+   */
   private static final String TRAINING_SCENARIO =
       """
-      {"members": 5, "members_per_host": 2, "duration_s": 8, "payload": "fix",
+      {"members": 5, "members_per_host": 2, "duration_s": 12, "payload": "fix",
        "rate": [{"at_s": 0, "messages_per_s": 20000}, {"at_s": 600, "messages_per_s": 200000}],
-       "events": [{"at_s": 0, "action": "swap", "target": 1,
+       "events": [{"at_s": 2, "action": "kill", "target": 0},
+                  {"at_s": 3, "action": "swap", "target": 1,
                    "module": ["total_order", "reliable_multicast", "failure_detector"],
-                   "repeat": {"count": 12, "every_s": 0.4, "serialize": true}},
-                  {"at_s": 5, "action": "swap", "target": 1, "module": "total_order",
+                   "repeat": {"count": 9, "every_s": 0.6, "serialize": true}},
+                  {"at_s": 9, "action": "swap", "target": 1, "module": "total_order",
                    "implementation": "new_artifact"},
-                  {"at_s": 6.5, "action": "kill", "target": 0}]}
+                  {"at_s": 10.5, "action": "kill", "target": 2}]}
       """;
 
   private AotCache() {}

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The newest stable blocks, which only repairs need. They are in the delegate's own memory, and
- * their size is the same whether or not another node lags.
+ * their size is bounded however far another node lags. While none does, the tail is almost empty,
+ * because its objects would be most of what a young collection copies.
  */
 public final class RepairTail {
   /** Objects on the heap count this many times, because they lengthen collections. */
@@ -48,8 +49,13 @@ public final class RepairTail {
     isFull = false;
   }
 
-  /** Removes the oldest slots, of those up to {@code stableSlot}, until the others fit. */
-  public void trim(long stableSlot) {
+  /**
+   * Of the slots up to {@code stableSlot}, removes those up to {@code consumedSlot}, which no node
+   * needs, and then the oldest ones until the others fit.
+   */
+  public void trim(long stableSlot, long consumedSlot) {
+    startSlot = Math.max(startSlot, Math.min(stableSlot, consumedSlot));
+    releaseBlocks(startSlot);
     while (startSlot < stableSlot
         && blockBytes + (stableSlot - startSlot) * HEAP_WEIGHT * ExecutedSlot.HEAP_BYTES
             > maxBytes.getAsLong()) {

@@ -63,6 +63,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   private final List<NodeSnapshot> snapshots = new ArrayList<>();
 
   private long snapshotNanos;
+  private long consumedSlot;
   private long epoch;
   private boolean isVoter;
 
@@ -96,6 +97,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
 
   @Override
   public void onCheckpoint(Command.Checkpoint checkpoint) {
+    consumedSlot = checkpoint.consumedSlot();
     if (modules.delivery().getExecutedSlot() >= modules.log().getStableSlot()) {
       transfer.postponeQuery();
     }
@@ -139,7 +141,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     }
     long slotIndex = getStableSnapshot().getSlotIndex();
     RepairTail tail = modules.store().getTail();
-    tail.trim(slotIndex);
+    tail.trim(slotIndex, consumedSlot);
     modules.log().releaseSlots(slotIndex, tail.getStartSlot());
     modules.delivery().releaseBlocks(slotIndex);
   }
