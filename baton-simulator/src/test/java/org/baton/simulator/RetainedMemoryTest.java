@@ -30,6 +30,29 @@ class RetainedMemoryTest {
   private static final int SHARED_MEMORY_BYTES = 8 << 20;
 
   @Test
+  void repairTailHoldsOnlyWhatAMemberHasYetToConsume() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(8).withArchive(ARCHIVE),
+        cluster -> {
+          List<SimulatedMember> others =
+              Scripts.listOrdinary(cluster).stream().filter(it -> !it.isArchiveMember()).toList();
+          cluster.getWorkload().start(LOAD);
+          cluster.runFor(Duration.ofSeconds(4));
+          long healthyBytes = others.getFirst().getProcess().getRetainedBytes();
+
+          cluster.getFaults().pause(others.getLast(), Duration.ofSeconds(1));
+          cluster.runFor(Duration.ofMillis(990));
+
+          assertThat(healthyBytes).isLessThan(500_000);
+          assertThat(others.getFirst().getProcess().getRetainedBytes())
+              .isGreaterThan(2 * healthyBytes);
+          cluster.runFor(Duration.ofSeconds(1));
+          assertThat(cluster.sumCounter("node_skips")).isZero();
+        });
+  }
+
+  @Test
   void joinerWithASlowRestoreDoesNotFillTheMemory() {
     Scripts.assertPasses(
         1,
