@@ -1,6 +1,5 @@
 package org.baton.cli;
 
-import org.baton.cli.operator.UpgradeCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -29,6 +28,7 @@ import org.baton.cli.operator.StackCommand;
 import org.baton.cli.operator.StatusCommand;
 import org.baton.cli.operator.SwapCommand;
 import org.baton.cli.operator.TailCommand;
+import org.baton.cli.operator.UpgradeCommand;
 import org.baton.runtime.NettyLogging;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.transport.NameCache;

@@ -1,6 +1,5 @@
 package org.baton.runtime;
 
-import org.baton.core.state.UpgradeStatus;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -40,6 +39,7 @@ import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.send.PipelinedSender;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
+import org.baton.core.state.UpgradeStatus;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.admin.AdminServer;
 import org.baton.runtime.disk.FileDisk;

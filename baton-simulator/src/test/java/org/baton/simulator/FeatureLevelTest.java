@@ -1,32 +1,33 @@
 package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import static org.baton.simulator.Scripts.awaitCondition;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
-import static org.baton.simulator.RestartScripts.runScript;
-import static org.baton.simulator.RestartScripts.readRecord;
-import static org.baton.simulator.RestartScripts.restartAll;
-import static org.baton.simulator.RestartScripts.restart;
-import static org.baton.simulator.RestartScripts.listOthers;
 import static org.baton.simulator.RestartScripts.listArchiving;
+import static org.baton.simulator.RestartScripts.listOthers;
 import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.readRecord;
+import static org.baton.simulator.RestartScripts.restart;
+import static org.baton.simulator.RestartScripts.restartAll;
+import static org.baton.simulator.RestartScripts.runScript;
+import static org.baton.simulator.Scripts.awaitCondition;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.simulator.disk.SimulatedDisk;
+import org.baton.core.platform.Release;
+import org.baton.core.state.Features;
+import org.baton.core.storage.record.MemberRecord;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
-import org.baton.core.platform.Release;
-import org.baton.core.state.Features;
-import org.baton.core.storage.record.MemberRecord;
+import org.baton.simulator.disk.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rolling upgrades to a release that has one more level, under load. */
 final class FeatureLevelTest {
@@ -49,7 +50,8 @@ final class FeatureLevelTest {
           }
           String oldName = cluster.getMembers().getFirst().getSelf().name();
           assertThat(cluster.await(cluster.getMembers().getLast().requestLevel(NEXT_LEVEL)))
-              .contains("level %d is not supported by %s on %s".formatted(NEXT_LEVEL, OLD, oldName));
+              .contains(
+                  "level %d is not supported by %s on %s".formatted(NEXT_LEVEL, OLD, oldName));
           replaceMember(cluster, 0, NEW);
           assertThat(listLevels(cluster)).containsOnly(OLD.maxLevel());
           long viewId = cluster.getMembers().getFirst().getApplication().getView().id();
@@ -60,7 +62,10 @@ final class FeatureLevelTest {
               .hasSize(memberCount)
               .allMatch(it -> it.getApplication().getView().id() == viewId)
               .allMatch(it -> readRecord(cluster, it).level() == NEXT_LEVEL);
-          assertThat(cluster.listActive().stream().map(it -> it.getUpgradeStatus().changes()).distinct())
+          assertThat(
+                  cluster.listActive().stream()
+                      .map(it -> it.getUpgradeStatus().changes())
+                      .distinct())
               .singleElement()
               .matches(changes -> changes.size() == 1 && changes.getFirst().index() > 0);
         });
@@ -110,7 +115,8 @@ final class FeatureLevelTest {
           cluster.await(cluster.getMembers().getFirst().requestLevel(NEXT_LEVEL));
           awaitCondition(cluster, () -> joiner.isActive() || !joiner.isRunning(), TIMEOUT);
           cluster.runFor(Duration.ofSeconds(1));
-          assertThat(listLevels(cluster)).containsOnly(joiner.isActive() ? OLD.maxLevel() : NEXT_LEVEL);
+          assertThat(listLevels(cluster))
+              .containsOnly(joiner.isActive() ? OLD.maxLevel() : NEXT_LEVEL);
         });
   }
 
@@ -127,7 +133,8 @@ final class FeatureLevelTest {
           }
           restartAll(cluster);
           assertThat(listLevels(cluster)).containsOnly(OLD.maxLevel());
-          assertThat(cluster.await(cluster.getMembers().getFirst().requestLevel(NEXT_LEVEL)).isEmpty())
+          assertThat(
+                  cluster.await(cluster.getMembers().getFirst().requestLevel(NEXT_LEVEL)).isEmpty())
               .isEqualTo(newCount == 5);
         });
   }
@@ -142,13 +149,17 @@ final class FeatureLevelTest {
           SimulatedMember absent = listOthers(cluster, listArchiving(cluster)).getLast();
           leaveGroup(cluster, absent);
           raiseLevel(cluster);
-          List<Features.LevelChange> changes = cluster.listActive().getFirst().getUpgradeStatus().changes();
+          List<Features.LevelChange> changes =
+              cluster.listActive().getFirst().getUpgradeStatus().changes();
           List<SimulatedMember> members = cluster.listActive();
           losePower(cluster, members);
           cluster.expectFailures(REFUSAL);
 
           cluster.installRelease(members.getFirst().getIndex(), OLD);
-          assertRefused(cluster, cluster.getFaults().restart(members.getFirst()), "cannot use the data directory");
+          assertRefused(
+              cluster,
+              cluster.getFaults().restart(members.getFirst()),
+              "cannot use the data directory");
           cluster.getFaults().restart(members.getLast());
           cluster.installRelease(absent.getIndex(), OLD);
           assertRefused(cluster, cluster.getFaults().restart(absent), "refused by ");
@@ -156,7 +167,8 @@ final class FeatureLevelTest {
           IntStream.range(0, 5).forEach(index -> cluster.installRelease(index, NEW));
           restartAll(cluster);
           assertThat(listLevels(cluster)).containsOnly(NEXT_LEVEL);
-          assertThat(cluster.listActive()).allMatch(it -> it.getUpgradeStatus().changes().equals(changes));
+          assertThat(cluster.listActive())
+              .allMatch(it -> it.getUpgradeStatus().changes().equals(changes));
         });
   }
 
@@ -180,7 +192,9 @@ final class FeatureLevelTest {
           cluster.expectFailures(REFUSAL);
           List<SimulatedMember> oldMembers = restart(cluster, members);
           cluster.runFor(Duration.ofSeconds(10));
-          assertThat(oldMembers).noneMatch(SimulatedMember::isActive).anyMatch(it -> !it.isRunning());
+          assertThat(oldMembers)
+              .noneMatch(SimulatedMember::isActive)
+              .anyMatch(it -> !it.isRunning());
 
           IntStream.range(0, 3).forEach(index -> cluster.installRelease(index, NEW));
           restartAll(cluster);
@@ -190,7 +204,9 @@ final class FeatureLevelTest {
 
   private static void assertRefused(Cluster cluster, SimulatedMember member, String prefix) {
     awaitCondition(cluster, () -> !member.isRunning(), TIMEOUT);
-    assertThat(member.getApplication().getTermination().detail()).startsWith(prefix).endsWith(REFUSAL);
+    assertThat(member.getApplication().getTermination().detail())
+        .startsWith(prefix)
+        .endsWith(REFUSAL);
     cluster.runFor(Duration.ofMillis(50));
   }
 

@@ -107,7 +107,9 @@ final class LegacyDirectories {
                 record.memberIds(),
                 record.promise(),
                 view,
-                forcedRestart, hasUnverifiedFiles, 0)));
+                forcedRestart,
+                hasUnverifiedFiles,
+                0)));
   }
 
   private static ViewRecord convertRecord(ViewRecord record, boolean namesViewGenerations) {

@@ -77,7 +77,11 @@ public final class Roster {
   }
 
   private Roster(
-      Roster source, Roles roles, List<Peer> archiveMembers, @Nullable Peer[] membersByPosition, int level) {
+      Roster source,
+      Roles roles,
+      List<Peer> archiveMembers,
+      @Nullable Peer[] membersByPosition,
+      int level) {
     this.level = level;
     this.self = source.self;
     this.members = source.members;
@@ -111,14 +115,20 @@ public final class Roster {
   /** {@code memberIds} has each member's id at its {@link #getPosition}, and 0 at vacant ones. */
   public Roster withPositions(List<Long> memberIds) {
     return new Roster(
-        this, roles, archiveMembers, memberIds.stream().map(this::findMember).toArray(Peer[]::new), level);
+        this,
+        roles,
+        archiveMembers,
+        memberIds.stream().map(this::findMember).toArray(Peer[]::new),
+        level);
   }
 
   public Roster withLevel(int newLevel) {
     return new Roster(this, roles, archiveMembers, membersByPosition, newLevel);
   }
 
-  /** Returns the group's feature level, which every member supports. It is fixed for an instance. */
+  /**
+   * Returns the group's feature level, which every member supports. It is fixed for an instance.
+   */
   public int getLevel() {
     return level;
   }

@@ -27,8 +27,8 @@ import org.baton.transport.security.Role;
  * Every release from 0.4.0 on sends wire version 9; the feature level decides the rest. A later
  * release may insert fields before a checksum, which this one skips.
  *
- * <p>A hello's first two fields and the layout of a refusal are the same in every version. A refusal
- * by wire version 6 or earlier has no checksum.
+ * <p>A hello's first two fields and the layout of a refusal are the same in every version. A
+ * refusal by wire version 6 or earlier has no checksum.
  */
 final class Handshake {
   static final int MAGIC = 0x4241_544e; // "BATN"

@@ -1,10 +1,10 @@
 package org.baton.cli.operator;
 
-import org.baton.core.state.Features;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.baton.api.SwapRecord;
+import org.baton.core.state.Features;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.MemberReport;
 import picocli.CommandLine.Command;

@@ -1,10 +1,7 @@
 package org.baton.cli.operator;
 
-import java.nio.file.Files;
-import org.baton.core.storage.segment.CorruptFileException;
-import org.baton.core.storage.record.MemberRecord;
-import org.baton.core.platform.Release;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +19,9 @@ import org.baton.cli.daemon.DaemonService;
 import org.baton.cli.daemon.MemberDaemon;
 import org.baton.cli.daemon.SocketOptions;
 import org.baton.cli.daemon.SyntheticLoad;
+import org.baton.core.platform.Release;
+import org.baton.core.storage.record.MemberRecord;
+import org.baton.core.storage.segment.CorruptFileException;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.disk.FileDisk;
 import org.baton.transport.security.LoadedCredentials;
@@ -60,7 +60,8 @@ public final class MemberCommand implements Callable<Integer> {
 
   @Option(
       names = "--check",
-      description = "Validate the settings, credentials and feature level, print the settings, and exit.")
+      description =
+          "Validate the settings, credentials and feature level, print the settings, and exit.")
   private boolean checkOnly;
 
   @Mixin private MemberOptions options;

@@ -1,13 +1,13 @@
 package org.baton.cli.operator;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
+import java.time.Duration;
+import java.util.List;
+import org.baton.core.platform.Release;
+import org.baton.core.state.UpgradeStatus;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.MemberReport;
-import org.baton.core.state.UpgradeStatus;
-import java.util.List;
-import java.time.Duration;
-import org.baton.core.platform.Release;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 
 /** {@code baton upgrade finalize}. */
 @Command(

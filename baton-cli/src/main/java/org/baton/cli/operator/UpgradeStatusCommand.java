@@ -1,13 +1,13 @@
 package org.baton.cli.operator;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
-import org.baton.runtime.admin.AdminClient;
-import org.baton.runtime.admin.MemberReport;
-import org.baton.core.state.UpgradeStatus;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.io.IOException;
+import org.baton.core.state.UpgradeStatus;
+import org.baton.runtime.admin.AdminClient;
+import org.baton.runtime.admin.MemberReport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 
 /** {@code baton upgrade status}. */
 @Command(
@@ -44,6 +44,8 @@ final class UpgradeStatusCommand extends AdminCommand {
     int highestLevel = status.getHighestLevel();
     return highestLevel == status.level()
         ? "no member supports a higher one"
-        : status.findConflict(highestLevel).orElse("'baton upgrade finalize' raises it to " + highestLevel);
+        : status
+            .findConflict(highestLevel)
+            .orElse("'baton upgrade finalize' raises it to " + highestLevel);
   }
 }

@@ -36,7 +36,12 @@ class SendCommandTest implements Application {
 
       command.run(
           client,
-          new MemberReport(predecessor, report.version(), report.status(), report.diagnostics(), report.upgrade()));
+          new MemberReport(
+              predecessor,
+              report.version(),
+              report.status(),
+              report.diagnostics(),
+              report.upgrade()));
 
       assertThat(output.toString()).contains("accepted: message 1 of " + self);
     }

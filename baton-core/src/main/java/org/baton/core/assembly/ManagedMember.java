@@ -1,6 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.state.UpgradeStatus;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +12,7 @@ import org.baton.core.latency.Stage;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.send.PipelinedSender;
+import org.baton.core.state.UpgradeStatus;
 
 /**
  * A member with the operations that the admin protocol, the local socket and the monitor need.

@@ -1,9 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.service.NodeRequest;
-import org.baton.core.state.Command;
-import org.baton.core.state.GroupState;
-import org.baton.core.state.UpgradeStatus;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -41,9 +37,13 @@ import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.transfer.SnapshotDelay;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
+import org.baton.core.service.NodeRequest;
 import org.baton.core.stack.AbandonedThreadError;
 import org.baton.core.stack.HandlerGuard;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Removal;
+import org.baton.core.state.UpgradeStatus;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 
@@ -304,7 +304,9 @@ public final class StackMember implements ManagedMember {
 
   @Override
   public CompletableFuture<Optional<String>> requestLevel(int level, String requester) {
-    return driver.getPendingCalls().submitCall(result -> result.accept(submitLevel(level, requester)));
+    return driver
+        .getPendingCalls()
+        .submitCall(result -> result.accept(submitLevel(level, requester)));
   }
 
   private Optional<String> submitLevel(int level, String requester) {
@@ -317,7 +319,10 @@ public final class StackMember implements ManagedMember {
     }
     Optional<String> refusal = state.findLevelRefusal(level);
     if (refusal.isEmpty()) {
-      modules.node().submit(new NodeRequest.Submit(new Command.RaiseLevel(state.getEpoch(), level, requester)));
+      modules
+          .node()
+          .submit(
+              new NodeRequest.Submit(new Command.RaiseLevel(state.getEpoch(), level, requester)));
     }
     return refusal;
   }

@@ -39,6 +39,7 @@ public record Release(String version, int minLevel, int maxLevel) {
 
   @Override
   public String toString() {
-    return "Baton %s (%s %s)".formatted(version, minLevel == maxLevel ? "level" : "levels", formatLevels());
+    return "Baton %s (%s %s)"
+        .formatted(version, minLevel == maxLevel ? "level" : "levels", formatLevels());
   }
 }

@@ -1,6 +1,5 @@
 package org.baton.core.state;
 
-import org.baton.core.platform.Release;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
+import org.baton.core.platform.Release;
 
 /**
  * The group's feature level, and the releases that limit it. Both change only between epochs, so
@@ -60,7 +60,8 @@ public record Features(int level, List<ReleaseMembers> releases, List<LevelChang
       }
     }
     List<ReleaseMembers> updated = new ArrayList<>();
-    idsByRelease.forEach((release, ids) -> updated.add(new ReleaseMembers(release, List.copyOf(ids))));
+    idsByRelease.forEach(
+        (release, ids) -> updated.add(new ReleaseMembers(release, List.copyOf(ids))));
     return new Features(level, List.copyOf(updated), changes);
   }
 

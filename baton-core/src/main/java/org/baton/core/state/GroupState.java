@@ -1,12 +1,12 @@
 package org.baton.core.state;
 
-import org.baton.core.platform.Release;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.baton.api.Departure;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.platform.Release;
 import org.baton.spi.Roster;
 
 /**
@@ -18,7 +18,8 @@ public record GroupState(
     Membership membership,
     Deployment deployment,
     Optional<Durability> durability,
-    ShutdownPhase shutdown, Features features) {
+    ShutdownPhase shutdown,
+    Features features) {
   public GroupState(Membership membership, Deployment deployment, Optional<Durability> durability) {
     this(membership, deployment, durability, ShutdownPhase.NONE, Features.UNRECORDED);
   }
@@ -31,14 +32,23 @@ public record GroupState(
   /** The group starts at the highest level of {@code release}. */
   public static GroupState found(Peer founder, Release release, List<ModuleSpec> modules) {
     return new GroupState(
-        Membership.found(founder, 1, List.of()), Deployment.found(modules), Optional.empty(), ShutdownPhase.NONE, Features.found(founder, release));
+        Membership.found(founder, 1, List.of()),
+        Deployment.found(modules),
+        Optional.empty(),
+        ShutdownPhase.NONE,
+        Features.found(founder, release));
   }
 
   /** Returns the first state of a generation, with the modules and the level of this state. */
   public GroupState startGeneration(
       Peer founder, Release release, List<Departure> departures, Durability provisional) {
     Membership first = Membership.found(founder, provisional.record().epoch(), departures);
-    return new GroupState(first, deployment, Optional.of(provisional), ShutdownPhase.NONE, features.startGeneration(founder, release));
+    return new GroupState(
+        first,
+        deployment,
+        Optional.of(provisional),
+        ShutdownPhase.NONE,
+        features.startGeneration(founder, release));
   }
 
   /** Returns the roster of nodes, as {@code ownNode} sees it. */
@@ -51,14 +61,20 @@ public record GroupState(
             membership.getNodeRoles(),
             membership.listNodesOf(getArchiveMembers()),
             voting.stream().map(node -> node.voterIds().size()).toList())
-        .withPositions(OverlayPositions.listIdsByPosition(membership.nodes())).withLevel(getLevel());
+        .withPositions(OverlayPositions.listIdsByPosition(membership.nodes()))
+        .withLevel(getLevel());
   }
 
   /** Returns the roster of single members. */
   public Roster createMemberRoster(Peer self) {
 
     return new Roster(
-        self, membership.voters(), membership.learners(), membership.roles(), getArchiveMembers()).withLevel(getLevel());
+            self,
+            membership.voters(),
+            membership.learners(),
+            membership.roles(),
+            getArchiveMembers())
+        .withLevel(getLevel());
   }
 
   private List<Peer> getArchiveMembers() {

@@ -36,7 +36,9 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.ChangeView change -> {
           // One slot ends at most one epoch.
           if (membership.epoch() == current.getEpoch() && shutdown != ShutdownPhase.STOPPED) {
-            Membership changed = MembershipRules.changeView(membership, features.filterJoiners(change), lastSequences);
+            Membership changed =
+                MembershipRules.changeView(
+                    membership, features.filterJoiners(change), lastSequences);
             membership = views.changeView(membership, changed);
             features = features.updateMembers(membership, change.admitted());
           }
@@ -44,7 +46,9 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.CommitView commit -> {
           Command.ChangeView change = commit.change();
           if (membership.epoch() == current.getEpoch() && change.epoch() == current.getEpoch()) {
-            Membership changed = MembershipRules.changeView(membership, features.filterJoiners(change), lastSequences);
+            Membership changed =
+                MembershipRules.changeView(
+                    membership, features.filterJoiners(change), lastSequences);
             membership = views.commitView(commit, membership, changed);
             features = features.updateMembers(membership, change.admitted());
           }
@@ -53,9 +57,12 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
           if (membership.epoch() == current.getEpoch()
               && epoch == current.getEpoch()
               && level > features.level()
-              && new GroupState(membership, current.deployment(), views.build(), shutdown, features).findLevelRefusal(level).isEmpty()) {
+              && new GroupState(membership, current.deployment(), views.build(), shutdown, features)
+                  .findLevelRefusal(level)
+                  .isEmpty()) {
             membership = views.changeView(membership, membership.startNextEpoch());
-            features = features.raiseLevel(new Features.LevelChange(level, orderedIndex, requester));
+            features =
+                features.raiseLevel(new Features.LevelChange(level, orderedIndex, requester));
           }
         }
         case Command.PrepareView prepare -> views.prepareView(prepare, membership);
@@ -133,7 +140,13 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         new DeploymentEditor(last.deployment(), recoveredIndex, swapEvents::add);
     editor.inheritModules();
     return new Transition(
-        new GroupState(last.membership(), editor.build(), last.durability(), ShutdownPhase.NONE, last.features()), swapEvents);
+        new GroupState(
+            last.membership(),
+            editor.build(),
+            last.durability(),
+            ShutdownPhase.NONE,
+            last.features()),
+        swapEvents);
   }
 
   private static boolean hasOtherLeader(Membership before, Membership after) {

@@ -1,12 +1,12 @@
 package org.baton.core.state;
 
-import org.baton.core.platform.Release;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.baton.core.platform.Release;
 import org.baton.core.text.PlainText;
 
 /**

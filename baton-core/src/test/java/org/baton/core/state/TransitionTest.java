@@ -1,6 +1,5 @@
 package org.baton.core.state;
 
-import org.baton.core.platform.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,6 +11,7 @@ import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRecord.State;
 import org.baton.api.SwapRequest;
+import org.baton.core.platform.Release;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -201,7 +201,9 @@ class TransitionTest {
   }
 
   private static List<Joiner> toJoiners(List<Peer> members) {
-    return members.stream().map(member -> new Joiner(member, member.id(), Release.CURRENT)).toList();
+    return members.stream()
+        .map(member -> new Joiner(member, member.id(), Release.CURRENT))
+        .toList();
   }
 
   private void evict(long memberId) {

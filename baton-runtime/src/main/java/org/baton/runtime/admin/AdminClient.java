@@ -1,6 +1,5 @@
 package org.baton.runtime.admin;
 
-import org.baton.core.state.UpgradeStatus;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.epoll.Epoll;
@@ -32,6 +31,7 @@ import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.core.member.diagnostics.MessageTap;
+import org.baton.core.state.UpgradeStatus;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.transport.AdminConnection;
@@ -258,7 +258,8 @@ public final class AdminClient {
    * @throws UnavailableException if no member has confirmed it; the shutdown may still complete
    */
   public long shutDownGroup(Duration timeout) throws RefusedException, UnavailableException {
-    return askAnyMember(new AdminMessage.ShutDown(), AdminMessage.Stopped.class, timeout).lastIndex();
+    return askAnyMember(new AdminMessage.ShutDown(), AdminMessage.Stopped.class, timeout)
+        .lastIndex();
   }
 
   /**
@@ -270,7 +271,8 @@ public final class AdminClient {
    */
   public UpgradeStatus raiseLevel(int level, Duration timeout)
       throws RefusedException, UnavailableException {
-    return askAnyMember(new AdminMessage.RaiseLevel(level), AdminMessage.LevelRaised.class, timeout).status();
+    return askAnyMember(new AdminMessage.RaiseLevel(level), AdminMessage.LevelRaised.class, timeout)
+        .status();
   }
 
   private <T> T askAnyMember(AdminMessage request, Class<T> replyType, Duration timeout)

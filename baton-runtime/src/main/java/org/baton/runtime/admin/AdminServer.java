@@ -1,6 +1,5 @@
 package org.baton.runtime.admin;
 
-import org.baton.core.platform.Release;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -18,6 +17,7 @@ import org.baton.core.assembly.ManagedMember;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.transfer.JarLibrary;
+import org.baton.core.platform.Release;
 import org.baton.core.text.PlainText;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.loader.JarModuleLoader;

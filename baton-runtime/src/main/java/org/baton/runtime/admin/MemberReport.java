@@ -1,12 +1,12 @@
 package org.baton.runtime.admin;
 
-import org.baton.core.state.UpgradeStatus;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Baton;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
 import org.baton.core.assembly.ManagedMember;
 import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.state.UpgradeStatus;
 
 /**
  * The group as {@code member} knows it.
@@ -14,13 +14,23 @@ import org.baton.core.member.diagnostics.Diagnostics;
  * @param version the member's version of Baton
  */
 public record MemberReport(
-    Peer member, String version, MemberStatus status, Diagnostics diagnostics, UpgradeStatus upgrade) {
+    Peer member,
+    String version,
+    MemberStatus status,
+    Diagnostics diagnostics,
+    UpgradeStatus upgrade) {
   /** See {@link ManagedMember#collectDiagnostics}. */
   public static CompletableFuture<MemberReport> collectFrom(
       ManagedMember member, Diagnostics.Coverage coverage) {
     return member
         .collectDiagnostics(coverage)
         .thenApply(
-            it -> new MemberReport(member.getSelf(), Baton.getVersion(), member.getStatus(), it, member.getUpgradeStatus()));
+            it ->
+                new MemberReport(
+                    member.getSelf(),
+                    Baton.getVersion(),
+                    member.getStatus(),
+                    it,
+                    member.getUpgradeStatus()));
   }
 }

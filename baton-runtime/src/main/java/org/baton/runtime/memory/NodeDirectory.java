@@ -1,6 +1,5 @@
 package org.baton.runtime.memory;
 
-import org.baton.core.platform.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.ThreadFactory;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.platform.Release;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
 
@@ -56,8 +56,8 @@ public final class NodeDirectory implements AutoCloseable {
   }
 
   /**
-   * Returns a {@link org.baton.api.Peer#sharedMemoryId}. It is equal for the members of one release, group,
-   * host and user that see the same directory and the same monotonic clock.
+   * Returns a {@link org.baton.api.Peer#sharedMemoryId}. It is equal for the members of one
+   * release, group, host and user that see the same directory and the same monotonic clock.
    */
   public static long computeSharedMemoryId(Path directory, String group, String host) {
     try {
@@ -73,7 +73,8 @@ public final class NodeDirectory implements AutoCloseable {
       List<Object> identity =
           List.of(
               FORMAT_VERSION,
- Release.CURRENT, group,
+              Release.CURRENT,
+              group,
               host,
               NodeFile.getUserId(),
               Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")),

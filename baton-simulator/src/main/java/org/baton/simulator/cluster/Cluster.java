@@ -1,6 +1,5 @@
 package org.baton.simulator.cluster;
 
-import org.baton.core.platform.Release;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
@@ -24,6 +23,7 @@ import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.checker.Invariant;
 import org.baton.core.member.join.StartMode;
+import org.baton.core.platform.Release;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.EventQueue;
 import org.baton.simulator.platform.ModuleCatalog;

@@ -1,6 +1,5 @@
 package org.baton.simulator.cluster;
 
-import org.baton.core.state.UpgradeStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -36,6 +35,7 @@ import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.DurableView;
+import org.baton.core.state.UpgradeStatus;
 import org.baton.core.storage.record.MemberRecord;
 import org.baton.simulator.platform.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +67,9 @@ public final class SimulatedMember {
         new SimulatedProcess(
             cluster.getWorld(),
             nodeIndex,
-            self, cluster.getRelease(nodeIndex), cluster.getCatalog(),
+            self,
+            cluster.getRelease(nodeIndex),
+            cluster.getCatalog(),
             cluster.findDisk(nodeIndex).orElse(null));
     recorder = new HistoryRecorder(nodeIndex, sink, cluster.getWorld()::getNanos);
     application = new SimulatedApplication(cluster, this);
@@ -340,7 +342,8 @@ public final class SimulatedMember {
 
     @Override
     public void onTerminated(Termination termination) {
-      if (SimulatedApplication.isUnexpectedFailure(termination) && !cluster.isFailureExpected(termination)) {
+      if (SimulatedApplication.isUnexpectedFailure(termination)
+          && !cluster.isFailureExpected(termination)) {
         cluster.reportViolation(
             "member_failed", SimulatedMember.this + ": " + termination.detail());
       }

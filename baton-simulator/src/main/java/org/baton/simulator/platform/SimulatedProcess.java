@@ -1,6 +1,5 @@
 package org.baton.simulator.platform;
 
-import org.baton.core.platform.Release;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -30,6 +29,7 @@ import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
 import org.baton.core.platform.Platform;
+import org.baton.core.platform.Release;
 import org.baton.core.stack.AbandonedThreadError;
 import org.baton.core.stack.HandlerTimeBudget;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +98,13 @@ public final class SimulatedProcess implements Platform, Network {
   private boolean shutDown;
 
   /** {@code disk} is null for a memory-only member. */
-  public SimulatedProcess(World world, int nodeIndex, Peer self, Release release, ModuleLoader loader, @Nullable NodeDisk disk) {
+  public SimulatedProcess(
+      World world,
+      int nodeIndex,
+      Peer self,
+      Release release,
+      ModuleLoader loader,
+      @Nullable NodeDisk disk) {
     this.release = release;
     this.disk = disk;
     this.world = world;

@@ -1,6 +1,5 @@
 package org.baton.core.member.delivery;
 
-import org.baton.core.state.UpgradeStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -10,6 +9,7 @@ import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.SwapHistory;
+import org.baton.core.state.UpgradeStatus;
 import org.jspecify.annotations.Nullable;
 
 /** The modules, swap outcomes, departures and feature level that no crash can undo. Thread-safe. */

@@ -123,7 +123,10 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
     Optional<Departure> departure = current.findDeparture(joiner.id());
     Optional<String> conflict =
         apply.hasState() == hasState
-            ? apply.release().findConflict(group.getLevel()).or(() -> apply.settings().findConflict(group))
+            ? apply
+                .release()
+                .findConflict(group.getLevel())
+                .or(() -> apply.settings().findConflict(group))
             : Optional.of(LocalMember.describeStateMismatch(hasState));
     if (apply.groupId().isPresent() && !apply.groupId().equals(findGroupId())) {
       channel.send(joiner, new AdmissionMessage.OtherGroup(apply.address()));
@@ -145,7 +148,8 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
     } else {
       sendRedirect(joiner, current);
       if (current.roles().leader().equals(self)) {
-        assignNode(new Joiner(joiner, apply.choice().nodeId(), apply.release()), apply.choice(), current);
+        assignNode(
+            new Joiner(joiner, apply.choice().nodeId(), apply.release()), apply.choice(), current);
       }
     }
   }
@@ -157,7 +161,8 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
       node.submit(new NodeRequest.Admit(applicant));
     } else {
       channel.send(
-          applicant.member(), new AdmissionMessage.SelectNode(current.epoch(), selectNode(applicant, choice, current)));
+          applicant.member(),
+          new AdmissionMessage.SelectNode(current.epoch(), selectNode(applicant, choice, current)));
     }
   }
 

@@ -1,10 +1,10 @@
 package org.baton.core.member.join;
 
-import org.baton.core.platform.Release;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.core.member.service.OwnNode;
+import org.baton.core.platform.Release;
 import org.baton.core.service.NodeChoice;
 
 /**
@@ -18,7 +18,8 @@ sealed interface AdmissionMessage {
       boolean hasState,
       Optional<Long> groupId,
       NodeChoice choice,
-      FoundingSettings settings, Release release)
+      FoundingSettings settings,
+      Release release)
       implements AdmissionMessage {}
 
   /**

@@ -142,7 +142,8 @@ public final class JoinClient {
             local.hasState(),
             groupId,
             node.getChoice(),
-            FoundingSettings.readFrom(local.config()), local.platform().getRelease()));
+            FoundingSettings.readFrom(local.config()),
+            local.platform().getRelease()));
   }
 
   /** Ignores any admission from now on. */

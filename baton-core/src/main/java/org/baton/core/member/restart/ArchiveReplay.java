@@ -1,6 +1,5 @@
 package org.baton.core.member.restart;
 
-import org.baton.core.platform.Release;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.core.platform.Disk;
+import org.baton.core.platform.Release;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot.DeliveredRun;
 import org.baton.core.state.ArchivePosition;

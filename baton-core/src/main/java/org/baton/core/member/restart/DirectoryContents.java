@@ -1,13 +1,13 @@
 package org.baton.core.member.restart;
 
-import org.baton.core.state.GroupState;
-import org.baton.core.platform.Release;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.baton.core.member.archive.RecordMarker;
 import org.baton.core.member.restart.Inventory.Extent;
 import org.baton.core.platform.Disk;
+import org.baton.core.platform.Release;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.storage.record.FoundingAuthorization;
 import org.baton.core.storage.record.MemberRecord;
@@ -153,7 +153,9 @@ record DirectoryContents(
     checkLevel(state.getLevel(), local);
     ViewRecord view = state.durability().orElseThrow().record();
     return new DirectoryContents(
-        directory, Optional.of(MemberRecord.create(local, view).raiseLevel(state.getLevel())), inventory);
+        directory,
+        Optional.of(MemberRecord.create(local, view).raiseLevel(state.getLevel())),
+        inventory);
   }
 
   /** See {@link MemberRecord.ForcedRestart}. A crash in this method changes no later result. */

@@ -231,7 +231,8 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
                         records.getKnownVersion(it.view().version()),
                         it.findOwner(),
                         it.findHasState(),
-                        it.view().findCommittedHead(), it.level())),
+                        it.view().findCommittedHead(),
+                        it.level())),
         findValidRecord()
             .filter(_ -> !records.hasFailed())
             .map(

@@ -52,7 +52,8 @@ record RestartStatus(
       ViewRecord.Version version,
       Optional<Peer> owner,
       Optional<Boolean> hasState,
-      Optional<Lineage.Head> head, int level) {}
+      Optional<Lineage.Head> head,
+      int level) {}
 
   /** The part of the synced {@link MemberRecord} that others need. */
   record Recorded(List<Long> memberIds, MemberRecord.Ballot promise, ViewRecord.Version version) {}

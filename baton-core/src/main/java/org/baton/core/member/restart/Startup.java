@@ -1,7 +1,5 @@
 package org.baton.core.member.restart;
 
-import org.baton.core.state.GroupState;
-import org.baton.core.platform.Release;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -18,8 +16,10 @@ import org.baton.core.member.join.FoundingSettings;
 import org.baton.core.member.join.JoinClient;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.member.service.OwnNode;
+import org.baton.core.platform.Release;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.state.Durability;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Lineage;
 import org.baton.core.state.SoleVoters;
 import org.baton.core.state.ViewRecord;
@@ -187,7 +187,11 @@ public final class Startup {
             restart,
             fenced,
             settings.findArchiveSize().filter(_ -> restart.forced()));
-    local.platform().getRelease().findConflict(start.state().getLevel()).or(() -> settings.findConflict(start.state()))
+    local
+        .platform()
+        .getRelease()
+        .findConflict(start.state().getLevel())
+        .or(() -> settings.findConflict(start.state()))
         .map(conflict -> new Termination(Termination.Cause.FAILED, conflict))
         .ifPresentOrElse(terminator, () -> node.enter(start));
   }
@@ -293,7 +297,8 @@ public final class Startup {
           Durability.createProvisional(local.config().archiveMembers(), Optional.empty(), record);
       start =
           EpochStart.startGeneration(
-              start.state().startGeneration(self, release, List.of(), durability), Optional.empty());
+              start.state().startGeneration(self, release, List.of(), durability),
+              Optional.empty());
     }
     node.enter(start);
   }

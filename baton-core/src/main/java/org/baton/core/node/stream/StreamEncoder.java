@@ -1,6 +1,5 @@
 package org.baton.core.node.stream;
 
-import org.baton.core.state.Features;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -19,6 +18,7 @@ import org.baton.core.slot.PackedRuns;
 import org.baton.core.slot.SlotEvent;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.Durability;
+import org.baton.core.state.Features;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.ShutdownPhase;
@@ -59,13 +59,16 @@ final class StreamEncoder {
       Optional<Deployment> deployment,
       Optional<Durability> durability,
       Map<Long, Long> senderSequences,
-      ShutdownPhase shutdown, Optional<Features> features) {
+      ShutdownPhase shutdown,
+      Optional<Features> features) {
     StreamRecord.NextState applyTo(GroupState previous) {
       GroupState state =
           new GroupState(
               membership.orElse(previous.membership()),
               deployment.orElse(previous.deployment()),
-              durability.or(previous::durability), shutdown, features.orElse(previous.features()));
+              durability.or(previous::durability),
+              shutdown,
+              features.orElse(previous.features()));
       return new StreamRecord.NextState(state, senderSequences);
     }
   }
@@ -156,7 +159,8 @@ final class StreamEncoder {
         findChange(next.state(), GroupState::deployment),
         findChange(next.state(), GroupState::durability).flatMap(durability -> durability),
         next.senderSequences(),
-        next.state().shutdown(), findChange(next.state(), GroupState::features));
+        next.state().shutdown(),
+        findChange(next.state(), GroupState::features));
   }
 
   private <T> Optional<T> findChange(GroupState state, Function<GroupState, T> getPart) {

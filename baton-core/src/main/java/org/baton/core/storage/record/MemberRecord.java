@@ -1,6 +1,5 @@
 package org.baton.core.storage.record;
 
-import org.baton.core.platform.Release;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.core.platform.Disk;
+import org.baton.core.platform.Release;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.SoleVoters;
@@ -36,7 +36,8 @@ public record MemberRecord(
     Ballot promise,
     ViewRecord view,
     Optional<ForcedRestart> forcedRestart,
-    boolean hasUnverifiedFiles, int level) {
+    boolean hasUnverifiedFiles,
+    int level) {
   private static final byte FORMAT_VERSION = 4;
   public static final String FILE_NAME = "view";
   private static final VersionedCodec<MemberRecord> CODEC =
@@ -72,7 +73,9 @@ public record MemberRecord(
         List.of(),
         new Ballot(0, 0),
         view,
-        Optional.empty(), false, Release.FIRST_LEVEL);
+        Optional.empty(),
+        false,
+        Release.FIRST_LEVEL);
   }
 
   public static Optional<MemberRecord> read(Disk disk) throws IOException {
@@ -130,14 +133,22 @@ public record MemberRecord(
             promise,
             view.withSecondCopy(true),
             forcedRestart,
-            hasUnverifiedFiles, level)
+            hasUnverifiedFiles,
+            level)
         : this;
   }
 
   public MemberRecord dropIdsUpTo(long memberId) {
     List<Long> laterIds = memberIds.subList(memberIds.indexOf(memberId) + 1, memberIds.size());
     return new MemberRecord(
-        group, hasState, List.copyOf(laterIds), promise, view, forcedRestart, hasUnverifiedFiles, level);
+        group,
+        hasState,
+        List.copyOf(laterIds),
+        promise,
+        view,
+        forcedRestart,
+        hasUnverifiedFiles,
+        level);
   }
 
   public MemberRecord withPromise(Ballot ballot) {
@@ -147,7 +158,14 @@ public record MemberRecord(
 
   public MemberRecord raiseLevel(int minLevel) {
     return new MemberRecord(
-        group, hasState, memberIds, promise, view, forcedRestart, hasUnverifiedFiles, Math.max(level, minLevel));
+        group,
+        hasState,
+        memberIds,
+        promise,
+        view,
+        forcedRestart,
+        hasUnverifiedFiles,
+        Math.max(level, minLevel));
   }
 
   public MemberRecord beginForcedRestart(Restart restart) {

@@ -1,6 +1,5 @@
 package org.baton.core.storage.record;
 
-import org.baton.core.platform.Release;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -22,6 +21,7 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.View;
 import org.baton.core.block.Block;
+import org.baton.core.platform.Release;
 import org.baton.core.slot.ExecutedSlot.DeliveredRun;
 import org.baton.core.slot.SlotEvent;
 import org.baton.core.state.Deployment;
@@ -61,7 +61,9 @@ final class V2Migration {
         old.memberIds(),
         new MemberRecord.Ballot(old.promise().generation(), old.promise().founderId()),
         toViewRecord(old.view()),
-        Optional.empty(), false, Release.FIRST_LEVEL);
+        Optional.empty(),
+        false,
+        Release.FIRST_LEVEL);
   }
 
   static SnapshotHeader decodeSnapshotHeader(byte[] bytes) {

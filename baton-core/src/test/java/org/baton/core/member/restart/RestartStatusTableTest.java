@@ -76,7 +76,8 @@ class RestartStatusTableTest {
             record.version(),
             Optional.empty(),
             Optional.empty(),
-            record.findCommittedHead(), 1);
+            record.findCommittedHead(),
+            1);
     table.addStatus(
         createPeer(memberId),
         new RestartStatus(
