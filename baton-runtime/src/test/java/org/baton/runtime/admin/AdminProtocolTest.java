@@ -1,5 +1,7 @@
 package org.baton.runtime.admin;
 
+import org.baton.core.state.UpgradeStatus;
+import org.baton.core.platform.Release;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -146,11 +148,12 @@ class AdminProtocolTest {
   void answersAnotherVersionOrAMalformedRequestWithTheCause() throws IOException {
     Peer server = startServer(true, outcome);
 
+    String prefix = server.name() + " runs " + Release.CURRENT + ", and cannot decode the request: ";
     assertThat(sendBytes(server, new byte[] {9, 0}))
         .isEqualTo(
-            new AdminMessage.Failure("admin protocol version 9 is not supported; expected 3"));
+            new AdminMessage.Failure(prefix + "admin protocol version 9 is not supported; expected 3"));
     assertThat(sendBytes(server, new byte[] {3, 0}))
-        .isEqualTo(new AdminMessage.Failure("tag 0 is no AdminMessage"));
+        .isEqualTo(new AdminMessage.Failure(prefix + "tag 0 is no AdminMessage"));
   }
 
   private static AdminMessage sendBytes(Peer server, byte[] request) throws IOException {
@@ -175,7 +178,8 @@ class AdminProtocolTest {
     InvocationHandler member =
         (_, method, arguments) ->
             switch (method.getName()) {
-              case "getSelf" -> self;
+              case "getUpgradeStatus" -> UpgradeStatus.UNKNOWN;
+ case "getSelf" -> self;
               case "getStatus" -> createStatus(hasMajority);
               case "collectDiagnostics" -> CompletableFuture.completedFuture(NO_DIAGNOSTICS);
               case "swap" -> {
