@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -173,14 +174,7 @@ final class FlowControlTest {
         createSettings(5),
         cluster -> {
           SimulatedMember sender = Scripts.listOrdinary(cluster).getLast();
-          cluster
-              .getMembers()
-              .forEach(
-                  it ->
-                      cluster
-                          .getWorld()
-                          .getNetwork()
-                          .setBulkDelay(it.getIndex(), MILLISECONDS.toNanos(70)));
+          setBulkDelay(cluster, 70);
           scheduleLoad(cluster, sender, 2, 8000, 7);
           cluster.runFor(Duration.ofSeconds(5));
 
@@ -209,5 +203,63 @@ final class FlowControlTest {
 
           assertThat(countDeliveries(cluster, sender, 4)).isGreaterThan(3800);
         });
+  }
+
+  /** The load is 16 MB/s. The first window is filled before any message is accepted. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30, 120})
+  void windowGrowsFromASaturatedStartOnNoisyHosts(int delayMillis) {
+    Scripts.assertPasses(
+        1,
+        createSettings(9).withArchive(new ClusterSettings.Archive(3, 8 << 20)),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          setBulkDelay(cluster, delayMillis);
+          for (SimulatedMember member : members.subList(0, 6)) {
+            cluster.getFaults().starve(member, Duration.ofMillis(50), Duration.ofSeconds(10));
+          }
+          members.subList(5, 9).forEach(it -> scheduleLoad(cluster, it, 1, 4000, 10));
+          cluster.runFor(Duration.ofSeconds(7));
+
+          assertThat(countDeliveries(cluster, members.getLast(), 3)).isGreaterThan(11_000);
+        });
+  }
+
+  /** The applications take 2,000 of the 3,000 messages a second, so the window is always filled. */
+  @ParameterizedTest
+  @ValueSource(ints = {45, 100})
+  void windowOfAnOverloadedGroupFollowsTheLatencyInBothDirections(int delayMillis) {
+    Scripts.assertPasses(
+        1,
+        createSettings(5),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          SimulatedMember quiet = members.getLast();
+          members.forEach(
+              it -> cluster.getFaults().slowConsumer(it, Duration.ofNanos(500_000), FOREVER));
+          members.subList(0, 3).forEach(it -> scheduleLoad(cluster, it, 1, 8000, 20));
+          cluster.runFor(Duration.ofSeconds(3));
+
+          setBulkDelay(cluster, delayMillis);
+          cluster.runFor(Duration.ofSeconds(5));
+          assertThat(countDeliveries(cluster, quiet, 3)).isGreaterThan(5500);
+
+          setBulkDelay(cluster, 0);
+          cluster.runFor(Duration.ofSeconds(8));
+          var isDelivered = new AtomicBoolean();
+          quiet
+              .getApplication()
+              .setMessageObserver(
+                  it -> isDelivered.compareAndSet(false, it.sender().equals(quiet.getSelf())));
+          quiet.send(new byte[8]);
+          Scripts.awaitCondition(cluster, isDelivered::get, Duration.ofMillis(200));
+        });
+  }
+
+  private static void setBulkDelay(Cluster cluster, int millis) {
+    SimulatedNetwork network = cluster.getWorld().getNetwork();
+    cluster
+        .getMembers()
+        .forEach(it -> network.setBulkDelay(it.getIndex(), MILLISECONDS.toNanos(millis)));
   }
 }

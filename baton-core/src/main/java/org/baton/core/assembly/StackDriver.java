@@ -239,8 +239,7 @@ final class StackDriver implements Network.Receiver {
         sendQueue.isWaitingForCredit(),
         deliveryQueue.isRestored(),
         details,
-        deliveredIndex - consumedIndex,
-        sendQueue.getReleaseLatencyNanos());
+        deliveredIndex - consumedIndex);
   }
 
   /** The status goes first, so that it is never older than a callback or a result. */

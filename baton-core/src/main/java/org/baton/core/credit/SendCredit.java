@@ -10,7 +10,7 @@ public final class SendCredit {
       new Credit(
           0,
           0,
-          TargetDelay.MIN_NANOS,
+          Window.MIN_DELAY_NANOS,
           Window.MIN_COST,
           Window.MIN_COST,
           Window.MIN_COST_PER_VOTER,
@@ -35,17 +35,11 @@ public final class SendCredit {
   private long reportedDemand;
   private long countedDemand;
 
-  // One run at a time is timed from its send to its release. Its index is 0 until its acceptance.
-  private long timedSequence;
-  private long timedIndex;
-  private long timedSinceNanos;
-  private long releaseLatencyNanos;
-
   /**
    * A demand reaches the leader, and returns in a credit, within about two further credits. Until
    * then the share does not reflect it, and all senders could spend the same spare window.
    */
-  public void applyCredit(Credit newCredit, long releasedSequence, long nowNanos) {
+  public void applyCredit(Credit newCredit, long releasedSequence) {
     unaccepted.releaseUpTo(releasedSequence);
     credit = newCredit;
     long demand = getDemand();
@@ -53,16 +47,6 @@ public final class SendCredit {
     reportedDemand = Math.min(lastDemand, demand);
     lastDemand = demand;
     accepted.releaseUpTo(credit.paceIndex());
-    if (timedIndex != 0 && timedIndex <= credit.paceIndex()) {
-      releaseLatencyNanos = nowNanos - timedSinceNanos;
-      timedSequence = 0;
-      timedIndex = 0;
-    }
-  }
-
-  /** Returns the time from a recent run's send until the pace had passed it, or 0. */
-  public long getReleaseLatencyNanos() {
-    return releaseLatencyNanos;
   }
 
   public Credit getCredit() {
@@ -74,11 +58,7 @@ public final class SendCredit {
     queuedCost += CostLedger.computeCost(1, byteCount);
   }
 
-  public void recordSent(SealedRun run, long nowNanos) {
-    if (timedSequence == 0) {
-      timedSequence = run.getLastSequence();
-      timedSinceNanos = nowNanos;
-    }
+  public void recordSent(SealedRun run) {
     long cost = CostLedger.computeCost(run.getMessageCount(), run.getByteCount());
     queuedCount -= run.getMessageCount();
     queuedCost -= cost;
@@ -87,9 +67,6 @@ public final class SendCredit {
 
   /** The newly accepted messages are among those from {@code firstIndex} to {@code lastIndex}. */
   public void recordAccepted(long sequence, long firstIndex, long lastIndex) {
-    if (timedSequence != 0 && timedSequence <= sequence && timedIndex == 0) {
-      timedIndex = lastIndex;
-    }
     accepted.addRange(firstIndex, lastIndex, unaccepted.releaseUpTo(sequence), 0);
     accepted.releaseUpTo(credit.paceIndex());
   }

@@ -1,5 +1,6 @@
 package org.baton.core.credit;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import org.baton.core.state.Command.Credit;
@@ -13,6 +14,9 @@ import org.baton.core.timing.Crowding;
 public final class Window {
   /** The window of an idle group, whose capacity is unknown. */
   public static final long MIN_COST = 1 << 20;
+
+  /** The shortest target delay. A queue of this length covers a takeover or a collection. */
+  public static final long MIN_DELAY_NANOS = MILLISECONDS.toNanos(140);
 
   static final long MIN_COST_PER_VOTER = 8 << 10;
 
@@ -68,8 +72,11 @@ public final class Window {
     executed.addRange(firstIndex, lastIndex, cost, nowNanos);
   }
 
-  /** {@code isFilled} tells whether the demand exceeds the window, so that the rate is a limit. */
-  public void updateCost(long paceIndex, boolean isFilled, long targetDelayNanos, long nowNanos) {
+  /**
+   * Returns the cost that the pace has passed since the last call. {@code isFilled} tells whether
+   * the demand exceeds the window, so that the rate is a limit.
+   */
+  public long updateCost(long paceIndex, boolean isFilled, long targetDelayNanos, long nowNanos) {
     double elapsedNanos = (double) (nowNanos - updateNanos);
     // A stall says nothing about the capacity, so only its beginning shrinks a filled window.
     long activeNanos =
@@ -96,15 +103,11 @@ public final class Window {
     } else if (lagNanos < targetDelayNanos / 2) {
       floorCost = Math.min(floorCost / decay, idleCost);
     }
+    return releasedCost;
   }
 
   public long getIdleCost() {
     return (long) idleCost;
-  }
-
-  /** Tells whether the window has the size that it starts with. */
-  public boolean hasIdleSize() {
-    return floorCost >= Math.max(idleCost, peakCost);
   }
 
   public long getPaceTicks() {

@@ -16,9 +16,6 @@ public interface Flow {
    */
   record Lag(long nanos, long byteCount, boolean isLowerBound) {}
 
-  /** The order module needs this long on top of the network's delays. */
-  void setDeclaredLatency(long latencyNanos);
-
   /** Takes a voter's status, on a coordinator. */
   void recordProgress(long memberId, VoterProgress progress);
 

@@ -16,7 +16,6 @@ import java.util.Optional;
  * @param restored the application has its state: it founded the group or restored a snapshot
  * @param bufferedCount the messages after {@code consumedIndex} whose callback has returned, and
  *     which wait in the bounded buffer of an application in another process
- * @param releaseLatencyNanos the time from a recent send until the pace had passed it, or 0
  */
 public record MemberReport(
     long memberId,
@@ -29,8 +28,7 @@ public record MemberReport(
     boolean isWaitingForCredit,
     boolean restored,
     Details details,
-    long bufferedCount,
-    long releaseLatencyNanos) {
+    long bufferedCount) {
   /**
    * The part that changes rarely. The node is told of each change at once.
    *

@@ -45,4 +45,9 @@ public record Status(
     List<Long> reachedIds,
     List<MemberReport> members,
     List<Removal> failedMembers,
-    Map<Stage, RecentLatency> latencies) {}
+    Map<Stage, RecentLatency> latencies) {
+  /** Returns how much the node can hold beyond the pace. Its log has space for two thirds. */
+  public long getMaxWindowBytes() {
+    return 2 * Math.min(retentionBytes / 4, maxUndurableBytes);
+  }
+}

@@ -73,11 +73,15 @@ public sealed interface Command {
       /** The demand exceeds the window. */
       SATURATED,
       /** The pace does not advance. */
-      STALLED
+      STALLED;
+
+      public boolean isThrottled() {
+        return this == SATURATED || this == STALLED;
+      }
     }
 
     public boolean isThrottled() {
-      return load == Load.SATURATED || load == Load.STALLED;
+      return load.isThrottled();
     }
 
     /** Tells whether senders have been throttled for long enough to show the group's capacity. */

@@ -278,7 +278,7 @@ public final class SendQueue implements SendPort {
       run.setSampled(tracer.hasSampleIn(run.getFirstSequence(), run.getLastSequence()));
       callbackWaits.recordRun(run);
       takenSequence = run.getLastSequence();
-      credit.recordSent(run, clock.getAsLong());
+      credit.recordSent(run);
     }
     return run;
   }
@@ -298,7 +298,7 @@ public final class SendQueue implements SendPort {
     boolean resumes;
     synchronized (this) {
       boolean wasFull = credit.isQueueFull() || callbackWaits.mayRefuseOtherThreads();
-      credit.applyCredit(newCredit, releasedSequence, clock.getAsLong());
+      credit.applyCredit(newCredit, releasedSequence);
       callbackWaits.detectBlockedCallback(takenSequence, lastSequence);
       if (callbackWaits.isDeadlocked(takenSequence, lastSequence)) {
         deadlock.complete(CallbackWaits.DEADLOCK_MESSAGE);
@@ -326,10 +326,6 @@ public final class SendQueue implements SendPort {
 
   public synchronized long getDemand() {
     return credit.getDemand();
-  }
-
-  public synchronized long getReleaseLatencyNanos() {
-    return credit.getReleaseLatencyNanos();
   }
 
   public synchronized boolean isWaitingForCredit() {

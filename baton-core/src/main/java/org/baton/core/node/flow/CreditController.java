@@ -8,10 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.baton.api.Peer;
-import org.baton.core.credit.TargetDelay;
 import org.baton.core.credit.Window;
 import org.baton.core.state.Command.Credit;
-import org.baton.core.state.DurableView;
 import org.baton.core.timing.Crowding;
 
 /** Turns the voters' reports into credits. Every node follows the pace, because any may lead. */
@@ -22,26 +20,21 @@ final class CreditController {
   /** After this many target delays with a filled window, the window shows the capacity. */
   private static final int SETTLING_DELAY_COUNT = 2;
 
-  /** The target delay is this many times the latency while the window does not limit it. */
-  private static final double HEADROOM_FACTOR = 3;
-
-  /** Near the capacity that latency includes a queue, which this limit keeps short. */
-  private static final long MAX_MEASURED_DELAY_NANOS = 4 * TargetDelay.MIN_NANOS;
+  /** Blocked callbacks are detected only while the pace counts as stalled. */
+  private static final long MAX_STALL_NANOS = SECONDS.toNanos(1);
 
   private record Demand(long cost, boolean isWaiting, long reportNanos) {}
 
   private final Pace pace = new Pace();
   private final Window window = new Window();
   private final Map<Long, Demand> demands = new HashMap<>();
-  private final Map<Long, Long> lastLatencies = new HashMap<>();
-  private final ReleaseLatency latency = new ReleaseLatency();
+  private final TargetDelay targetDelay = new TargetDelay();
   private final ReleasePacer pacer = new ReleasePacer();
   private int voterCount = 1;
   private long orderedIndex;
   private long creditNanos;
   private long paceAdvanceNanos;
   private long saturationNanos;
-  private boolean isMeasuringLatency;
 
   void setCrowding(Crowding crowding) {
     pace.setCrowding(crowding);
@@ -50,7 +43,6 @@ final class CreditController {
 
   void setVoters(List<Peer> voters) {
     voterCount = voters.size();
-    lastLatencies.keySet().retainAll(DurableView.collectIds(voters));
     pace.setVoters(voters);
     window.setVoterCount(voterCount);
   }
@@ -76,18 +68,9 @@ final class CreditController {
     window.recordDurable(index, nowNanos);
   }
 
-  /** Tells whether so little is beyond the pace that it causes no queue. */
-  boolean isUnloaded() {
-    return window.getBacklogCost() <= Window.MIN_COST;
-  }
-
   void recordReport(FlowReport report, long nowNanos) {
     pace.recordConsumed(report.memberId(), report.consumedIndex(), orderedIndex, nowNanos);
     demands.put(report.memberId(), new Demand(report.demand(), report.isWaiting(), nowNanos));
-    Long lastNanos = lastLatencies.put(report.memberId(), report.releaseLatencyNanos());
-    if (isMeasuringLatency && lastNanos != null && lastNanos != report.releaseLatencyNanos()) {
-      latency.recordSample(report.memberId(), report.releaseLatencyNanos());
-    }
   }
 
   /** Continues from a credit that another leader, or an earlier delegate, has computed. */
@@ -95,18 +78,14 @@ final class CreditController {
     pace.advanceTo(credit.paceIndex());
     window.updateCost(pace.getIndex(), credit.isThrottled(), credit.targetDelayNanos(), nowNanos);
     window.followCredit(credit);
-    isMeasuringLatency = false;
     pacer.skipTo(pace.getIndex());
-    latency.setNanos((long) (credit.targetDelayNanos() / HEADROOM_FACTOR));
+    targetDelay.setNanos(credit.targetDelayNanos());
     creditNanos = nowNanos;
     saturationNanos = credit.isOverloaded() ? Long.MAX_VALUE / 2 : 0;
   }
 
-  Credit computeCredit(long minDelayNanos, long nowNanos) {
-    long targetDelayNanos =
-        Math.max(
-            minDelayNanos,
-            Math.min((long) (HEADROOM_FACTOR * latency.getNanos()), MAX_MEASURED_DELAY_NANOS));
+  Credit computeCredit(long nowNanos) {
+    long targetDelayNanos = targetDelay.getNanos();
     long elapsedNanos = nowNanos - creditNanos;
     demands.values().removeIf(it -> nowNanos - it.reportNanos() > targetDelayNanos);
     long[] costs = demands.values().stream().mapToLong(Demand::cost).sorted().toArray();
@@ -114,10 +93,10 @@ final class CreditController {
     long previousIndex = pace.getIndex();
     pace.updateIndex(nowNanos);
     paceAdvanceNanos = pace.getIndex() > previousIndex ? nowNanos : paceAdvanceNanos;
-    window.updateCost(pace.getIndex(), totalCost > window.getCost(), targetDelayNanos, nowNanos);
+    long passedCost = window.updateCost(pace.getIndex(), totalCost > window.getCost(), targetDelayNanos, nowNanos);
 
     boolean isStalled =
-        Math.min(window.getLagNanos(nowNanos), nowNanos - paceAdvanceNanos) > targetDelayNanos;
+        Math.min(window.getLagNanos(nowNanos), nowNanos - paceAdvanceNanos) > Math.min(targetDelayNanos, MAX_STALL_NANOS);
     Credit.Load load = isStalled ? Credit.Load.STALLED : classifyDemand(totalCost);
     saturationNanos =
         switch (load) {
@@ -125,17 +104,15 @@ final class CreditController {
           case SATURATED, STALLED ->
               saturationNanos + (nowNanos - paceAdvanceNanos < targetDelayNanos ? elapsedNanos : 0);
         };
-    if (isMeasuringLatency) {
-      latency.recordInterval(elapsedNanos);
-    }
-    isMeasuringLatency =
-        load == Credit.Load.HEAVY || (load == Credit.Load.SATURATED && window.hasIdleSize());
+    targetDelay.recordInterval(elapsedNanos, totalCost, passedCost, load, window.getCost());
     creditNanos = nowNanos;
     long share = isStalled ? 0 : computeShare(costs, window.getCost());
+    long drainShare = computeShare(costs, targetDelay.getOpenCost(window.getCost()));
     long maxQueuedCost =
         saturationNanos > SETTLING_DELAY_COUNT * targetDelayNanos
             ? share * Math.ceilDiv(MAX_QUEUE_DELAY_NANOS, targetDelayNanos)
             : Long.MAX_VALUE;
+    if (Boolean.getBoolean("dbg") && nowNanos/50_000_000 != (nowNanos-elapsedNanos)/50_000_000) System.out.println("DBC " + nowNanos/1000000 + " T=" + targetDelayNanos/1000000 + " W=" + window.getCost()/1000 + " open=" + 100*targetDelay.getOpenCost(window.getCost())/window.getCost() + " demand=" + totalCost/1000 + " backlog=" + window.getBacklogCost()/1000 + " pace=" + pace.getIndex() + " " + load); // DBG
     long allowance = 2 * window.getCost() / voterCount;
     long releasedIndex =
         pacer.advanceIndex(
@@ -147,7 +124,7 @@ final class CreditController {
         window.getPaceTicks(),
         targetDelayNanos,
         window.getCost(),
-        share,
+        Math.min(share, drainShare),
         allowance,
         maxQueuedCost,
         load);

@@ -7,7 +7,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.util.List;
 import java.util.Map;
 import org.baton.api.Peer;
-import org.baton.core.credit.TargetDelay;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Flow;
 import org.baton.core.service.Group;
@@ -15,13 +14,11 @@ import org.baton.core.service.GroupLog;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.service.NodeStream;
-import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.service.SyncedSlots;
 import org.baton.core.service.VoterProgress;
 import org.baton.core.slot.ExecutedSlot;
-import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.Command.Credit;
 import org.baton.core.state.GroupState;
@@ -54,13 +51,11 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private final Clock clock;
   private final GroupLog log;
   private final Lanes lanes;
-  private final PeerLiveness liveness;
   private final Archives archives;
   private final ReportExchange exchange;
   private final NodeStream stream;
   private final LateSenders lateSenders;
   private final Timer timer;
-  private final TargetDelay targetDelay;
   private final LagPolicy lagPolicy;
   private final CreditController controller = new CreditController();
 
@@ -87,14 +82,11 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     this.clock = context.require(Clock.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
-    this.liveness = context.require(PeerLiveness.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.exchange = new ReportExchange(context, this::onReportsReceived);
     this.stream = context.require(NodeStream.SERVICE);
     this.lateSenders = new LateSenders(context, this::publishGrant);
     this.timer = new Timer(context, this::runControlLoop);
-    this.targetDelay =
-        new TargetDelay(local.config().batchInterval(), local.platform().getCrowding());
 
     credit = lastCredit;
     controller.followCredit(lastCredit, 0);
@@ -103,11 +95,6 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     context.subscribe(SlotExchange.SERVICE, this);
     context.subscribe(SyncedSlots.SERVICE, _ -> recordDurablePoint());
     context.provide(Flow.SERVICE, this);
-  }
-
-  @Override
-  public void setDeclaredLatency(long latencyNanos) {
-    targetDelay.setDeclaredLatency(latencyNanos);
   }
 
   @Override
@@ -165,7 +152,6 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     if (slot.getMessageCount() > 0) {
       long firstIndex = orderedIndex - slot.getMessageCount() + 1;
       controller.recordExecuted(firstIndex, orderedIndex, slot.estimateByteCount(), nowNanos);
-      targetDelay.recordExecuted(slot.getSlotIndex(), controller.isUnloaded(), nowNanos);
     }
     recordDurablePoint();
     for (Command command : slot.getCommands()) {
@@ -256,8 +242,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     own.forEach(report -> controller.recordReport(report, nowNanos));
     received.forEach(report -> controller.recordReport(report, nowNanos));
     Credit next =
-        controller.computeCredit(
-            targetDelay.computeNanos(liveness.getMinRoundTripNanos()), nowNanos);
+        controller.computeCredit(nowNanos);
     lateSenders.sendGrants(received, next);
     if (!own.isEmpty() || !received.isEmpty() || !next.equals(credit)) {
       log.submit(next);
@@ -274,9 +259,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   }
 
   private void recordDurablePoint() {
-    ArchivePosition position = archives.getDurablePoint().position();
-    targetDelay.recordDurable(position.slotIndex(), clock.getNanos());
-    controller.recordDurable(position.lastIndex(), clock.getNanos());
+    controller.recordDurable(archives.getDurablePoint().position().lastIndex(), clock.getNanos());
   }
 
   private boolean isLeader() {

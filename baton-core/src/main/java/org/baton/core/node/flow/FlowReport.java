@@ -9,13 +9,12 @@ import org.baton.core.service.MemberReport;
  *     reads
  */
 record FlowReport(
-    long memberId, long consumedIndex, long demand, boolean isWaiting, long releaseLatencyNanos) {
+    long memberId, long consumedIndex, long demand, boolean isWaiting) {
   static FlowReport of(MemberReport report) {
     return new FlowReport(
         report.memberId(),
         report.consumedIndex() + report.bufferedCount(),
         report.demand(),
-        report.isWaitingForCredit(),
-        report.releaseLatencyNanos());
+        report.isWaitingForCredit());
   }
 }

@@ -113,7 +113,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
                 report.snapshotDelayNanos(),
                 status.executedSlot(),
                 status.retainedBytes(),
-                Math.min(status.retentionBytes() / 2, status.maxUndurableBytes()),
+                status.getMaxWindowBytes(),
                 report.details().hasLostGap()));
       }
     }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.baton.api.ModuleKind;
-import org.baton.core.service.Flow;
 import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
 import org.baton.core.service.Lanes;
@@ -53,7 +52,6 @@ public final class EndorserModule
   private final Clock clock;
   private final GroupLog log;
   private final Group group;
-  private final Flow flow;
   private final Replacement replacement;
   private final OfferedBlocks blocks;
   private final OrderingTimeout timeout;
@@ -88,7 +86,6 @@ public final class EndorserModule
     this.clock = context.require(Clock.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.group = context.require(Group.SERVICE);
-    this.flow = context.require(Flow.SERVICE);
     this.replacement = context.require(Replacement.SERVICE);
     this.blocks = new OfferedBlocks(context);
     blocks.observeWaits(local.platform()::nanoTime, local.tracer()::recordOrderModule);
@@ -162,7 +159,6 @@ public final class EndorserModule
   @Override
   public void onLatencyDeclared(long latencyNanos) {
     timeout.setDeclaredLatency(latencyNanos);
-    flow.setDeclaredLatency(latencyNanos);
   }
 
   @Override

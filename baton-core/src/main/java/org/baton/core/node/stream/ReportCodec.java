@@ -12,7 +12,7 @@ import org.baton.spi.codec.Codec;
 public final class ReportCodec {
   private static final Codec<MemberReport.Details> DETAILS_CODEC =
       Codec.of(MemberReport.Details.class);
-  private static final int PROGRESS_BYTES = 8 * Long.BYTES + 2;
+  private static final int PROGRESS_BYTES = 7 * Long.BYTES + 2;
 
   private MemberReport.Details details = MemberReport.Details.INITIAL;
   private byte[] detailBytes = DETAILS_CODEC.encode(details);
@@ -32,7 +32,6 @@ public final class ReportCodec {
         .put((byte) (report.isWaitingForCredit() ? 1 : 0))
         .put((byte) (report.restored() ? 1 : 0))
         .putLong(report.bufferedCount())
-        .putLong(report.releaseLatencyNanos())
         .put(detailBytes)
         .array();
   }
@@ -54,7 +53,6 @@ public final class ReportCodec {
         input.get() != 0,
         input.get() != 0,
         details,
-        input.getLong(),
         input.getLong());
   }
 }

@@ -1,5 +1,7 @@
 package org.baton.core.node.flow;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,11 +10,11 @@ import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.credit.CostLedger;
 import org.baton.core.credit.SendCredit;
-import org.baton.core.credit.TargetDelay;
+import org.baton.core.credit.Window;
 import org.baton.core.state.Command.Credit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One voter with an endless backlog, whose messages cost 1,000 each. */
 class CreditControllerTest {
@@ -22,7 +24,8 @@ class CreditControllerTest {
   private Credit credit = SendCredit.INITIAL_CREDIT;
   private long nowNanos;
   private long index;
-  private List<Integer> latencyMillis = List.of(0);
+  private long sentIndex;
+  private final Queue<Integer> sentCounts = new ArrayDeque<>();
 
   private static CreditController createController() {
     var created = new CreditController();
@@ -39,13 +42,8 @@ class CreditControllerTest {
         controller.recordExecuted(index + 1, index + messageCount, byteCount, nowNanos);
         index += messageCount;
       }
-      for (int id = 1; id <= latencyMillis.size(); id++) {
-        // Each sample differs from the last.
-        long latencyNanos = MILLISECONDS.toNanos(latencyMillis.get(id - 1)) + millis % 20;
-        controller.recordReport(
-            new FlowReport(id, index, Integer.MAX_VALUE, true, latencyNanos), nowNanos);
-      }
-      credit = controller.computeCredit(TargetDelay.MIN_NANOS, nowNanos);
+      controller.recordReport(new FlowReport(1, index, Integer.MAX_VALUE, true), nowNanos);
+      credit = controller.computeCredit(nowNanos);
     }
   }
 
@@ -84,23 +82,48 @@ class CreditControllerTest {
     assertThat(credit.paceIndex()).isEqualTo(10_000);
   }
 
+  /**
+   * A bottleneck of 100 MB/s, behind which each message needs {@code cycleMillis} to be released.
+   * Returns the fraction of that rate that was used.
+   */
+  private double runPath(int cycleMillis, int durationMillis) {
+    long startIndex = index;
+    for (int millis = 0; millis < durationMillis; millis += TICK_MILLIS) {
+      long count = Math.clamp(credit.paceIndex() + credit.share() / 1000 - sentIndex, 0, 1000);
+      sentIndex += count;
+      sentCounts.add((int) count);
+      int arrivedCount = 0;
+      while (sentCounts.size() >= cycleMillis / TICK_MILLIS) {
+        arrivedCount += sentCounts.remove();
+      }
+      runPeriods(1, TICK_MILLIS, arrivedCount);
+    }
+    return (index - startIndex) / (100.0 * durationMillis);
+  }
+
+  /** A cycle just above the target delay once shrank the window for ever. */
   @ParameterizedTest
-  @CsvSource({"150, 150, 150, 450", "150, 150, 20, 450", "150, 20, 20, 140", "900, 900, 900, 560"})
-  void targetDelayFollowsTheMedianSender(int first, int second, int third, int expectedMillis) {
-    latencyMillis = List.of(first, second, third);
+  @ValueSource(ints = {10, 100, 150, 190, 500, 2000})
+  void filledWindowFollowsALongerCycle(int cycleMillis) {
+    runPath(10, 3000);
+    runPath(cycleMillis, 1000 + 50 * cycleMillis);
 
-    runPeriods(100, 10, 1);
-
-    assertThat(NANOSECONDS.toMillis(credit.targetDelayNanos())).isEqualTo(expectedMillis);
+    assertThat(runPath(cycleMillis, 5000 + 40 * cycleMillis)).isGreaterThan(0.85);
   }
 
   @Test
   void queueOfAFilledWindowDoesNotRaiseTheTargetDelay() {
-    runPeriods(20, 10, 1000);
-    latencyMillis = List.of(140);
+    runPeriods(1000, 10, 1000);
 
-    runPeriods(200, 10, 1000);
+    assertThat(credit.targetDelayNanos()).isEqualTo(Window.MIN_DELAY_NANOS);
+  }
 
-    assertThat(credit.targetDelayNanos()).isEqualTo(TargetDelay.MIN_NANOS);
+  @Test
+  void filledWindowFollowsAShorterCycle() {
+    runPath(500, 20_000);
+    assertThat(NANOSECONDS.toMillis(credit.targetDelayNanos())).isBetween(750L, 1500L);
+
+    runPath(10, 25_000);
+    assertThat(credit.targetDelayNanos()).isEqualTo(Window.MIN_DELAY_NANOS);
   }
 }
