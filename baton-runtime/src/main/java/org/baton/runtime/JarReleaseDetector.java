@@ -12,6 +12,7 @@ import org.baton.api.SwapRequest;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
+import org.baton.spi.ModuleServices;
 import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -26,6 +27,11 @@ final class JarReleaseDetector implements ModuleLoader {
     @Override
     public ModuleDescription describe() {
       return delegate.describe();
+    }
+
+    @Override
+    public ModuleServices describeServices() {
+      return delegate.describeServices();
     }
 
     @Override

@@ -2,12 +2,15 @@ package org.baton.spi.codec;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.reflect.Type;
+
 /**
  * Encodes a message type as bytes, with a layout derived from its declaration.
  *
  * <p>A type is a record, or a sealed interface of records. A component is one of those, a {@code
  * boolean}, {@code int}, {@code long}, {@code double}, {@code String}, {@code byte[]} or enum, or a
- * {@code List}, {@code Map} or {@code Optional} of supported types. Types cannot be recursive.
+ * {@code Listener}, or a {@code List}, {@code Map} or {@code Optional} of supported types. Types
+ * cannot be recursive.
  *
  * <p>A record can gain components at its end. A reader skips the components that it does not know,
  * and gives those that the writer did not know their default: zero, false, empty, the first enum
@@ -16,12 +19,12 @@ import static java.util.Objects.requireNonNull;
  * does not know.
  */
 public final class Codec<T> {
-  private final Class<T> type;
+  private final Type type;
   private final Layout layout;
 
-  private Codec(Class<T> type, Layouts layouts) {
+  private Codec(Type type, Layouts layouts) {
     this.type = type;
-    this.layout = layouts.get(type);
+    this.layout = layouts.deriveComponent(type);
   }
 
   /**
@@ -30,6 +33,11 @@ public final class Codec<T> {
    * @throws IllegalArgumentException if the type is not supported
    */
   public static <T> Codec<T> of(Class<T> type) {
+    return new Codec<>(type, Layouts.EXTENSIBLE);
+  }
+
+  /** Like {@link #of}, for any type that a record's component can have. */
+  public static Codec<Object> ofComponent(Type type) {
     return new Codec<>(type, Layouts.EXTENSIBLE);
   }
 
@@ -52,6 +60,7 @@ public final class Codec<T> {
    *
    * @throws MalformedMessageException if they are not the encoding of a value
    */
+  @SuppressWarnings("unchecked") // The layout was derived from T.
   public T decode(byte[] bytes) {
     WireReader reader = new WireReader(bytes);
     Object value;
@@ -61,12 +70,16 @@ public final class Codec<T> {
       throw e;
     } catch (RuntimeException e) {
       // A record's constructor has rejected its components.
-      throw new MalformedMessageException("invalid " + type.getSimpleName(), e);
+      throw new MalformedMessageException("invalid " + getTypeName(), e);
     }
     if (reader.getRemainingBytes() > 0) {
       throw new MalformedMessageException(
-          reader.getRemainingBytes() + " bytes follow the " + type.getSimpleName());
+          reader.getRemainingBytes() + " bytes follow the " + getTypeName());
     }
-    return type.cast(value);
+    return (T) value;
+  }
+
+  private String getTypeName() {
+    return type instanceof Class<?> plain ? plain.getSimpleName() : type.getTypeName();
   }
 }
