@@ -86,23 +86,29 @@ public final class Window {
             isFilled || getLagNanos(nowNanos) > targetDelayNanos
                 ? (double) -activeNanos / targetDelayNanos
                 : -Math.min(elapsedNanos, (double) targetDelayNanos) / PEAK_DECAY_NANOS);
-    updateNanos = nowNanos;
     double decay = StrictMath.exp(-elapsedNanos / targetDelayNanos);
     // A late batch that is released at once shows the rate of its whole wait.
     double weight = (double) targetDelayNanos / Math.max(getLagNanos(nowNanos), targetDelayNanos);
-    long releasedCost = executed.releaseUpTo(paceIndex);
-    paceTicks += Math.min(TICKS_PER_WINDOW * releasedCost / getCost(), TICKS_PER_WINDOW);
+    long releasedCost = advancePace(paceIndex, nowNanos);
     recentCost = decay * recentCost + weight * releasedCost;
     peakCost = Math.max(recentCost, peakDecay * peakCost);
-    releaseNanos = releasedCost > 0 ? nowNanos : releaseNanos;
 
-    durable.releaseUpTo(paceIndex);
     long lagNanos = durable.getAge(nowNanos);
     if (lagNanos > targetDelayNanos && releasedCost > 0) {
       floorCost = Math.clamp(recentCost, (double) CostLedger.computeCost(1, 0), floorCost);
-    } else if (lagNanos < targetDelayNanos / 2) {
+    } else if (lagNanos < targetDelayNanos / 2 && !isFilled) {
       floorCost = Math.min(floorCost / decay, idleCost);
     }
+    return releasedCost;
+  }
+
+  /** Like {@link #updateCost}, while the rate says nothing about the capacity. */
+  public long advancePace(long paceIndex, long nowNanos) {
+    long releasedCost = executed.releaseUpTo(paceIndex);
+    durable.releaseUpTo(paceIndex);
+    paceTicks += Math.min(TICKS_PER_WINDOW * releasedCost / getCost(), TICKS_PER_WINDOW);
+    releaseNanos = releasedCost > 0 ? nowNanos : releaseNanos;
+    updateNanos = nowNanos;
     return releasedCost;
   }
 

@@ -79,7 +79,7 @@ final class CreditController {
     window.updateCost(pace.getIndex(), credit.isThrottled(), credit.targetDelayNanos(), nowNanos);
     window.followCredit(credit);
     pacer.skipTo(pace.getIndex());
-    targetDelay.setNanos(credit.targetDelayNanos());
+    targetDelay.followCredit(credit);
     creditNanos = nowNanos;
     saturationNanos = credit.isOverloaded() ? Long.MAX_VALUE / 2 : 0;
   }
@@ -93,7 +93,7 @@ final class CreditController {
     long previousIndex = pace.getIndex();
     pace.updateIndex(nowNanos);
     paceAdvanceNanos = pace.getIndex() > previousIndex ? nowNanos : paceAdvanceNanos;
-    long passedCost = window.updateCost(pace.getIndex(), totalCost > window.getCost(), targetDelayNanos, nowNanos);
+    long passedCost = targetDelay.isProbing() ? window.advancePace(pace.getIndex(), nowNanos) : window.updateCost(pace.getIndex(), totalCost > window.getCost(), targetDelayNanos, nowNanos);
 
     boolean isStalled =
         Math.min(window.getLagNanos(nowNanos), nowNanos - paceAdvanceNanos) > Math.min(targetDelayNanos, MAX_STALL_NANOS);
@@ -107,7 +107,7 @@ final class CreditController {
     targetDelay.recordInterval(elapsedNanos, totalCost, passedCost, load, window.getCost());
     creditNanos = nowNanos;
     long share = isStalled ? 0 : computeShare(costs, window.getCost());
-    long drainShare = computeShare(costs, targetDelay.getOpenCost(window.getCost()));
+    long probeShare = computeShare(costs, targetDelay.getOpenCost(window.getCost()));
     long maxQueuedCost =
         saturationNanos > SETTLING_DELAY_COUNT * targetDelayNanos
             ? share * Math.ceilDiv(MAX_QUEUE_DELAY_NANOS, targetDelayNanos)
@@ -124,7 +124,7 @@ final class CreditController {
         window.getPaceTicks(),
         targetDelayNanos,
         window.getCost(),
-        Math.min(share, drainShare),
+        Math.min(share, probeShare),
         allowance,
         maxQueuedCost,
         load);

@@ -7,116 +7,125 @@ import org.baton.core.state.Command.Credit;
 import org.baton.core.timing.TimingConfig;
 
 /**
- * The time from a send to its release that the window allows: twice the <b>cycle</b> without a
- * queue. Goodput collapses if it is shorter than that cycle, and the queue grows without bound if
- * it includes the queue's own delay.
+ * The time from a send to its release that the window allows. Goodput collapses if it is shorter
+ * than that <b>cycle</b> without a queue, and the queue grows without bound if it includes the
+ * queue's own delay.
  *
  * <p>By Little's law, the cycle is the outstanding cost divided by the rate of releases, so it
- * omits no step of the loop. A filled window is <b>drained</b> for each measurement. See
- * journal/decisions/flow-control.md.
+ * omits no step of the loop. A filled window is halved for a <b>probe</b>: the part of the cycle
+ * that halves with it is a queue. See journal/decisions/flow-control.md.
  */
 final class TargetDelay {
-  private static final int HEADROOM_FACTOR = 2;
-
-  /** Above {@link #HEADROOM_FACTOR}, so that a target delay that is too long shrinks. */
-  private static final int DRAIN_DIVISOR = 3;
-
-  private static final int CYCLES_PER_DRAIN = 2;
-  private static final int DELAYS_BETWEEN_DRAINS = 6;
+  private static final int HEADROOM_FACTOR = 3;
+  private static final int DELAYS_BEFORE_FIRST_PROBE = 2;
+  private static final int DELAYS_BETWEEN_PROBES = 8;
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(400);
   private static final long MAX_NANOS = TimingConfig.DEFAULT.removalDeadlineNanos();
 
   /** Near the capacity, a queue grows while the window is not filled. */
-  private static final long MAX_UNDRAINED_NANOS = 4 * Window.MIN_DELAY_NANOS;
+  private static final long MAX_UNPROBED_NANOS = 4 * Window.MIN_DELAY_NANOS;
 
   private long delayNanos = Window.MIN_DELAY_NANOS;
   private long lastEstimateNanos = delayNanos;
-  private double openFraction = 1;
-
-  /** For how much longer the window has been filled than not. */
-  private long filledNanos;
-
-  /** The window during a drain, or 0. */
-  private long drainWindow;
-
-  /** What was sent before the drain, and is not released yet. */
-  private long earlierCost;
+  private int delaysBeforeProbe = DELAYS_BEFORE_FIRST_PROBE;
 
   // The current measurement.
+  private long startWindow;
   private long measuredNanos;
+  private long filledNanos;
   private double outstandingCostNanos;
   private long releasedCost;
 
+  /** The window during a probe, or 0. */
+  private long probeWindow;
+
+  private long cycleBeforeProbeNanos;
+
+  /** What was sent before the probe, and is not released yet. */
+  private long earlierCost;
+
   /** Takes the interval since the last credit, in which the pace has passed {@code passedCost}. */
-  void recordInterval(long intervalNanos, long demand, long passedCost, Credit.Load load, long window) {
-    if (drainWindow == 0) {
-      openFraction = Math.min(openFraction + (double) intervalNanos / delayNanos, 1);
-      filledNanos = Math.max(filledNanos + (load.isThrottled() ? intervalNanos : -intervalNanos), 0);
-      // A longer estimate that awaits its confirmation may be limiting the senders.
-      if (filledNanos > (lastEstimateNanos > delayNanos ? 1 : DELAYS_BETWEEN_DRAINS) * delayNanos) {
-        startDrain(window);
-      } else if (load == Credit.Load.HEAVY) {
-        addSample(intervalNanos, demand, passedCost);
-        if (measuredNanos >= PERIOD_NANOS && passedCost > 0) {
-          endMeasurement(Math.max(delayNanos, MAX_UNDRAINED_NANOS));
-        }
-      }
-    } else if (demand < drainWindow) {
-      restartMeasurement();
+  void recordInterval(long nanos, long demand, long passedCost, Credit.Load load, long window) {
+    if (isProbing() ? demand < probeWindow : load == Credit.Load.LIGHT) {
+      restartMeasurement(window);
     } else if (earlierCost > 0) {
       earlierCost -= passedCost;
+    } else if (demand > window && 2 * window > 3 * startWindow) {
+      // A window that grows needs no longer target delay.
+      restartMeasurement(window);
     } else {
-      addSample(intervalNanos, drainWindow, passedCost);
-      if (releasedCost >= CYCLES_PER_DRAIN * drainWindow) {
-        endMeasurement(MAX_NANOS);
+      measuredNanos += nanos;
+      filledNanos += demand > window ? nanos : 0;
+      outstandingCostNanos += (double) Math.min(demand, getOpenCost(window)) * nanos;
+      releasedCost += passedCost;
+      if (passedCost > 0) {
+        evaluateMeasurement(window);
       }
     }
   }
 
-  /** Returns the part of {@code window} that senders may use, which rises gradually after a drain. */
+  /** Returns the part of {@code window} that senders may use. */
   long getOpenCost(long window) {
-    return drainWindow > 0 ? Math.min(drainWindow, window) : (long) (openFraction * window);
+    return isProbing() ? Math.min(probeWindow, window) : window;
   }
 
-  /** Continues from another leader's target delay. */
-  void setNanos(long nanos) {
-    delayNanos = nanos;
-    lastEstimateNanos = nanos;
-    openFraction = 1;
-    restartMeasurement();
+  boolean isProbing() {
+    return probeWindow > 0;
+  }
+
+  /** Continues from another leader's credit. */
+  void followCredit(Credit credit) {
+    delayNanos = credit.targetDelayNanos();
+    lastEstimateNanos = delayNanos;
+    restartMeasurement(credit.window());
   }
 
   long getNanos() {
     return delayNanos;
   }
 
-  private void startDrain(long window) {
-    restartMeasurement();
-    earlierCost = getOpenCost(window);
-    drainWindow = Math.ceilDiv(window, DRAIN_DIVISOR);
-    openFraction = 1.0 / DRAIN_DIVISOR;
-  }
-
-  private void addSample(long intervalNanos, long outstandingCost, long passedCost) {
-    measuredNanos += intervalNanos;
-    outstandingCostNanos += (double) outstandingCost * intervalNanos;
-    releasedCost += passedCost;
-  }
-
-  /** One stall can lengthen one estimate, so a rise by more than half takes two. */
-  private void endMeasurement(long maxNanos) {
+  private void evaluateMeasurement(long window) {
     long cycleNanos = (long) Math.min(outstandingCostNanos / releasedCost, (double) MAX_NANOS);
-    long estimateNanos = Math.clamp(HEADROOM_FACTOR * cycleNanos, Window.MIN_DELAY_NANOS, maxNanos);
-    delayNanos = Math.min(estimateNanos, Math.max(lastEstimateNanos, delayNanos * 3 / 2));
-    lastEstimateNanos = estimateNanos;
-    restartMeasurement();
+    if (isProbing()) {
+      if (releasedCost >= 2 * probeWindow) {
+        long baseNanos = Math.min(2 * cycleNanos - cycleBeforeProbeNanos, cycleNanos);
+        applyEstimate(
+            Math.clamp(HEADROOM_FACTOR * baseNanos, delayNanos * 3 / 4, MAX_NANOS), window);
+      }
+    } else if (2 * filledNanos <= measuredNanos) {
+      if (measuredNanos >= PERIOD_NANOS) {
+        long maxNanos = Math.max(delayNanos, MAX_UNPROBED_NANOS);
+        applyEstimate(Math.min(HEADROOM_FACTOR * cycleNanos, maxNanos), window);
+      }
+    } else if (measuredNanos >= delaysBeforeProbe * delayNanos && releasedCost >= window) {
+      restartMeasurement(window);
+      cycleBeforeProbeNanos = cycleNanos;
+      probeWindow = Math.ceilDiv(window, 2);
+      // The senders learn of the probe up to one cycle later.
+      earlierCost = window + probeWindow / 2;
+    }
   }
 
-  private void restartMeasurement() {
-    filledNanos = 0;
-    drainWindow = 0;
+  /** One stall can lengthen one estimate, so a rise takes two unless it is small or obvious. */
+  private void applyEstimate(long estimateNanos, long window) {
+    boolean isObvious = isProbing() && estimateNanos > 2 * delayNanos;
+    long maxNanos = Math.max(lastEstimateNanos, isObvious ? 2 * delayNanos : delayNanos);
+    delayNanos = Math.max(Math.min(estimateNanos, maxNanos), Window.MIN_DELAY_NANOS);
+    lastEstimateNanos = estimateNanos;
+    delaysBeforeProbe =
+        isProbing() && estimateNanos <= delayNanos
+            ? DELAYS_BETWEEN_PROBES
+            : DELAYS_BEFORE_FIRST_PROBE;
+    restartMeasurement(window);
+  }
+
+  private void restartMeasurement(long window) {
+    startWindow = window;
     measuredNanos = 0;
+    filledNanos = 0;
     outstandingCostNanos = 0;
     releasedCost = 0;
+    probeWindow = 0;
+    earlierCost = 0;
   }
 }
