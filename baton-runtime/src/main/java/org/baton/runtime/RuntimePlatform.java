@@ -1,7 +1,5 @@
 package org.baton.runtime;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -13,9 +11,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.random.RandomGenerator;
 import org.baton.api.Peer;
@@ -30,6 +26,7 @@ import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.Crowding;
 import org.baton.runtime.disk.FileDisk;
 import org.baton.runtime.disk.SpoolFiles;
+import org.baton.runtime.memory.DeliveryThread;
 import org.baton.runtime.memory.NodeDirectory;
 import org.baton.transport.TcpNetwork;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +37,6 @@ final class RuntimePlatform implements Platform {
   private static final Logger LOG = PlainTextLogger.getLogger(RuntimePlatform.class);
   private static final Duration DISK_CLOSE_TIMEOUT = Duration.ofSeconds(3);
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
-  private static final ScopedValue<RuntimePlatform> DELIVERING = ScopedValue.newInstance();
 
   /** bin/member-options sets the property. */
   private static final Crowding CROWDING =
@@ -52,7 +48,7 @@ final class RuntimePlatform implements Platform {
   private final ModuleLoader moduleLoader;
   private final ProtocolLoop protocolLoop;
   private final RandomGenerator random;
-  private final ThreadPoolExecutor deliveryExecutor;
+  private final DeliveryThread deliveryThread;
   private final ResultExecutor resultExecutor;
   private final ThreadPoolExecutor backgroundExecutor;
   private final CodecExecutor codecExecutor;
@@ -69,26 +65,20 @@ final class RuntimePlatform implements Platform {
     this.disk = disk;
     this.network = network;
     this.moduleLoader = moduleLoader;
+    deliveryThread =
+        new DeliveryThread(
+            priorities.createFactory(
+                createThreadBuilder("delivery", self).daemon(false),
+                ThreadPriorities.Role.DELIVERY));
     nodeDirectory =
         new NodeDirectory(
             sharedMemoryDirectory,
             maxLogBytes,
             self.id(),
             priorities.createFactory(
-                createThreadBuilder("node", self).daemon(), ThreadPriorities.Role.NODE));
+                createThreadBuilder("node", self).daemon(), ThreadPriorities.Role.NODE),
+            deliveryThread);
     random = new SplittableRandom(self.id());
-    ThreadFactory deliveryThreads =
-        priorities.createFactory(
-            createThreadBuilder("delivery", self).daemon(false), ThreadPriorities.Role.DELIVERY);
-    // With a core size of 0, every task passes through the queue, so none can overtake another.
-    deliveryExecutor =
-        new ThreadPoolExecutor(
-            0,
-            1,
-            Long.MAX_VALUE,
-            NANOSECONDS,
-            new LinkedBlockingQueue<>(),
-            task -> deliveryThreads.newThread(() -> ScopedValue.where(DELIVERING, this).run(task)));
     resultExecutor =
         new ResultExecutor(createThreadBuilder("result", self).daemon(false).factory());
     // Unbounded, because a snapshot or a class initializer that blocks must not delay other work.
@@ -121,7 +111,7 @@ final class RuntimePlatform implements Platform {
    * Called after the last callback. Until then one thread runs them all, for thread-confined state.
    */
   void releaseDeliveryThread() {
-    deliveryExecutor.setKeepAliveTime(1, MILLISECONDS);
+    deliveryThread.release();
   }
 
   ThreadPriorities getThreadPriorities() {
@@ -130,7 +120,7 @@ final class RuntimePlatform implements Platform {
 
   @Override
   public ThreadRole getCurrentThreadRole() {
-    if (DELIVERING.isBound() && DELIVERING.get() == this) {
+    if (deliveryThread.isCurrentThread()) {
       return ThreadRole.DELIVERY;
     }
     return resultExecutor.isCurrentThread() ? ThreadRole.RESULT : ThreadRole.OTHER;
@@ -162,6 +152,11 @@ final class RuntimePlatform implements Platform {
   }
 
   @Override
+  public void watchSignals(@Nullable NodeMemory memory) {
+    protocolLoop.setSignalSource(memory);
+  }
+
+  @Override
   public void recordNodeDeliveries(long deliveryCount) {
     pollingBudget.recordDeliveries(deliveryCount);
   }
@@ -183,7 +178,7 @@ final class RuntimePlatform implements Platform {
 
   @Override
   public Executor getDeliveryExecutor() {
-    return deliveryExecutor;
+    return deliveryThread;
   }
 
   @Override

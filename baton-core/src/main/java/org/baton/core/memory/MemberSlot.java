@@ -13,17 +13,33 @@ public final class MemberSlot {
   private final NodeRegion region;
   private final int slotIndex;
   private final long memberId;
-  private final MessageRing ring;
+  private final MessageRing requestRing;
+  private final MessageRing runRing;
 
   MemberSlot(NodeRegion region, int slotIndex, long memberId) {
     this.region = region;
     this.slotIndex = slotIndex;
     this.memberId = memberId;
-    ring = new MessageRing(region, slotIndex);
+    requestRing =
+        createRing(0, Layout.REQUEST_RING_BYTES, Layout.REQUESTS_START, Layout.REQUESTS_END);
+    runRing =
+        createRing(
+            Layout.REQUEST_RING_BYTES,
+            Layout.RING_BYTES - Layout.REQUEST_RING_BYTES,
+            Layout.RUNS_START,
+            Layout.RUNS_END);
   }
 
   public long getMemberId() {
     return memberId;
+  }
+
+  public MessageRing getRequestRing() {
+    return requestRing;
+  }
+
+  public MessageRing getRunRing() {
+    return runRing;
   }
 
   /** Returns false as soon as the member has detached or its process has died. */
@@ -49,6 +65,14 @@ public final class MemberSlot {
 
   public void wakeNodeThread() {
     region.wakeThread(slotIndex);
+  }
+
+  /**
+   * Returns how long the member took to read the log after its last wake-up, or how long it is
+   * taking now if that is longer.
+   */
+  public long getWakeUpDelayNanos() {
+    return Math.max(get(Layout.WAKE_UP_DELAY), getPendingWakeUpNanos());
   }
 
   /** See {@link NodeRegion#isThreadWaiting}. */
@@ -122,22 +146,51 @@ public final class MemberSlot {
     set(Layout.RESUME_POSITION, NodeMemory.NO_POSITION);
     set(Layout.BACKLOG_POSITION, NodeMemory.NO_POSITION);
     set(Layout.REPORT_VERSION, 0);
-    ring.clear();
+    set(Layout.WAKE_UP_TIME, 0);
+    set(Layout.WAKE_UP_DELAY, 0);
+    set(Layout.IS_DELIVERING, 0);
+    set(Layout.IS_POLLING, 0);
+    requestRing.clear();
+    runRing.clear();
     for (int index = 0; index < Pin.COUNT_PER_SLOT; index++) {
       new Pin(region, slotIndex, index).setStart(Pin.UNUSED);
     }
+  }
+
+  /** Precedes the wake-up of the delivery threads, which would miss one that is in a callback. */
+  void announceWakeUp(long hostNanos) {
+    if (!isWakeUpPending()) {
+      set(Layout.WAKE_UP_TIME, hostNanos | 1);
+    }
+    if (get(Layout.IS_DELIVERING) != 0) {
+      wakeNodeThread();
+    }
+  }
+
+  boolean isWakeUpPending() {
+    return get(Layout.WAKE_UP_TIME) != 0;
+  }
+
+  long getPendingWakeUpNanos() {
+    long timeNanos = get(Layout.WAKE_UP_TIME);
+    return timeNanos == 0 ? 0 : Math.max(region.getHostNanos() - timeNanos, 0);
   }
 
   boolean isOwner() {
     return get(Layout.MEMBER_ID) == memberId;
   }
 
-  MessageRing getRing() {
-    return ring;
-  }
-
   void set(int field, long value) {
     region.setWord(Layout.getSlotWord(slotIndex, field), value);
+  }
+
+  private MessageRing createRing(int offset, int capacityBytes, int startField, int endField) {
+    return new MessageRing(
+        region,
+        Layout.getSlotAddress(slotIndex) + offset,
+        capacityBytes,
+        Layout.getSlotWord(slotIndex, startField),
+        Layout.getSlotWord(slotIndex, endField));
   }
 
   private long getReportAddress(long version) {

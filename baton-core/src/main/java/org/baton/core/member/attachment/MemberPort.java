@@ -1,6 +1,7 @@
 package org.baton.core.member.attachment;
 
 import java.util.function.Supplier;
+import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.delivery.SlotBacklog;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.transfer.JarLibrary;
@@ -10,5 +11,9 @@ import org.baton.core.service.MemberReport;
 public record MemberPort(
     Supplier<MemberReport> report,
     SendQueue sendQueue,
-    SlotBacklog backlog,
-    Supplier<JarLibrary> library) {}
+    DeliveryQueue deliveryQueue,
+    Supplier<JarLibrary> library) {
+  public SlotBacklog backlog() {
+    return deliveryQueue.getBacklog();
+  }
+}

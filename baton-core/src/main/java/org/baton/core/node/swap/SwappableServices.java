@@ -116,7 +116,7 @@ public final class SwappableServices {
       ProtocolModule module = part.factory().create(context, roster, parameters);
       if (isMain && spec.kind() == ModuleKind.TOTAL_ORDER) {
         // Validates the log's parameters, and marks them as read.
-        LogSettings.read(parameters, roster);
+        LogSettings.read(parameters);
       }
       parameters.requireAllRead();
       return module;
