@@ -17,7 +17,11 @@ import org.baton.core.timing.TimingConfig;
  */
 final class TargetDelay {
   private static final int HEADROOM_FACTOR = 3;
-  private static final int DELAYS_BEFORE_FIRST_PROBE = 2;
+
+  /** The queue may take up to five sixths of the cycle, if that still raises the rate. */
+  private static final int MAX_BASE_DIVISOR = 6;
+
+  private static final int DELAYS_BEFORE_FIRST_PROBE = 3;
   private static final int DELAYS_BETWEEN_PROBES = 8;
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(400);
   private static final long MAX_NANOS = TimingConfig.DEFAULT.removalDeadlineNanos();
@@ -88,9 +92,10 @@ final class TargetDelay {
     long cycleNanos = (long) Math.min(outstandingCostNanos / releasedCost, (double) MAX_NANOS);
     if (isProbing()) {
       if (releasedCost >= 2 * probeWindow) {
-        long baseNanos = Math.min(2 * cycleNanos - cycleBeforeProbeNanos, cycleNanos);
-        applyEstimate(
-            Math.clamp(HEADROOM_FACTOR * baseNanos, delayNanos * 3 / 4, MAX_NANOS), window);
+        long baseNanos = 2 * cycleNanos - cycleBeforeProbeNanos;
+        long estimateNanos = Math.min(MAX_BASE_DIVISOR * baseNanos, HEADROOM_FACTOR * cycleNanos);
+        // The halved window has shown that a little more than itself suffices.
+        applyEstimate(Math.clamp(estimateNanos, delayNanos * 2 / 3, MAX_NANOS), window);
       }
     } else if (2 * filledNanos <= measuredNanos) {
       if (measuredNanos >= PERIOD_NANOS) {
@@ -106,16 +111,15 @@ final class TargetDelay {
     }
   }
 
-  /** One stall can lengthen one estimate, so a rise takes two unless it is small or obvious. */
+  /** One stall can lengthen one estimate, so a rise takes two unless it is obvious. */
   private void applyEstimate(long estimateNanos, long window) {
     boolean isObvious = isProbing() && estimateNanos > 2 * delayNanos;
-    long maxNanos = Math.max(lastEstimateNanos, isObvious ? 2 * delayNanos : delayNanos);
-    delayNanos = Math.max(Math.min(estimateNanos, maxNanos), Window.MIN_DELAY_NANOS);
+    long maxNanos = Math.max(lastEstimateNanos, isObvious ? 2 * cycleBeforeProbeNanos : delayNanos);
+    long nanos = Math.max(Math.min(estimateNanos, maxNanos), Window.MIN_DELAY_NANOS);
+    boolean isSettled = 4 * nanos > 3 * delayNanos && estimateNanos <= nanos;
+    delaysBeforeProbe = isProbing() && isSettled ? DELAYS_BETWEEN_PROBES : DELAYS_BEFORE_FIRST_PROBE;
+    delayNanos = nanos;
     lastEstimateNanos = estimateNanos;
-    delaysBeforeProbe =
-        isProbing() && estimateNanos <= delayNanos
-            ? DELAYS_BETWEEN_PROBES
-            : DELAYS_BEFORE_FIRST_PROBE;
     restartMeasurement(window);
   }
 
