@@ -112,7 +112,6 @@ final class CreditController {
         saturationNanos > SETTLING_DELAY_COUNT * targetDelayNanos
             ? share * Math.ceilDiv(MAX_QUEUE_DELAY_NANOS, targetDelayNanos)
             : Long.MAX_VALUE;
-    if (Boolean.getBoolean("dbg") && nowNanos/50_000_000 != (nowNanos-elapsedNanos)/50_000_000) System.out.println("DBC " + nowNanos/1000000 + " T=" + targetDelayNanos/1000000 + " W=" + window.getCost()/1000 + " open=" + 100*targetDelay.getOpenCost(window.getCost())/window.getCost() + " demand=" + totalCost/1000 + " backlog=" + window.getBacklogCost()/1000 + " pace=" + pace.getIndex() + " " + load); // DBG
     long allowance = 2 * window.getCost() / voterCount;
     long releasedIndex =
         pacer.advanceIndex(
