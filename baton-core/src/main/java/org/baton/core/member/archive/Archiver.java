@@ -22,6 +22,7 @@ import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.Backoff;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
+import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -48,6 +49,7 @@ final class Archiver {
   private final SyncReporter reporter;
   private final Runnable onProgress;
   private final Clock clock;
+  private final Timer markTimer;
 
   private final ArchiveCounters counters;
   private final SpaceReserve reserve = new SpaceReserve();
@@ -82,6 +84,7 @@ final class Archiver {
     this.reporter = reporter;
     this.onProgress = onProgress;
     this.clock = context.require(Clock.SERVICE);
+    this.markTimer = new Timer(context, onProgress);
     this.queues = new ArchiveQueues(() -> new DiskQueue(local.platform(), clock, protocolExecutor));
 
     this.counters = new ArchiveCounters(local.counters());
@@ -140,8 +143,12 @@ final class Archiver {
     session.setDurablePosition(gate.getArchivedPosition());
     snapshots.reconcile(session, gate, durability);
     session.startTasks();
+    if (session.isDurableMarkDue()) {
+      markTimer.scheduleIfIdle(ArchiveSession.DURABLE_MARK_DELAY_NANOS);
+    }
     State state = session.hasSnapshot() && jars.hasInitialJars() ? State.SYNCED : State.NO_SNAPSHOT;
-    reporter.report(synced, isBlocked ? State.FAILED : state, snapshots.needsTurn(session));
+    reporter.report(
+        synced, isBlocked ? State.FAILED : state, !isBlocked && snapshots.needsTurn(session));
   }
 
   /**
