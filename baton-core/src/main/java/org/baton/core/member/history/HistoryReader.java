@@ -39,9 +39,6 @@ public final class HistoryReader {
    */
   private static final int MAX_READ_AHEAD_COUNT = 3;
 
-  /** A slower download is the bottleneck, and more than one batch ahead could waste the link. */
-  private static final long FAST_BATCH_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
-
   /** A batch is readable only once it is complete, and occupies its source until then. */
   private static final long TARGET_BATCH_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
@@ -219,8 +216,9 @@ public final class HistoryReader {
     if (durationNanos > (wasEnlarged ? 2 : 1) * TARGET_BATCH_NANOS) {
       client.selectNextSource();
     }
+    // On a slower link, more than one batch ahead could waste it.
     readAheadCount =
-        durationNanos < FAST_BATCH_NANOS && batchBytes == maxBatchBytes ? MAX_READ_AHEAD_COUNT : 1;
+        durationNanos < TARGET_BATCH_NANOS && batchBytes == maxBatchBytes ? MAX_READ_AHEAD_COUNT : 1;
     wasEnlarged = batchBytes > previousBytes;
   }
 }
