@@ -37,9 +37,13 @@ import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.transfer.SnapshotDelay;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
+import org.baton.core.service.NodeRequest;
 import org.baton.core.stack.AbandonedThreadError;
 import org.baton.core.stack.HandlerGuard;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Removal;
+import org.baton.core.state.UpgradeStatus;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 
@@ -291,6 +295,36 @@ public final class StackMember implements ManagedMember {
     return driver
         .getPendingCalls()
         .submitCall(result -> result.accept(driver.requestEviction(removal)));
+  }
+
+  @Override
+  public UpgradeStatus getUpgradeStatus() {
+    return driver.getStatusPublisher().getUpgradeStatus();
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> requestLevel(int level, String requester) {
+    return driver
+        .getPendingCalls()
+        .submitCall(result -> result.accept(submitLevel(level, requester)));
+  }
+
+  private Optional<String> submitLevel(int level, String requester) {
+    GroupState state = driver.getStatusPublisher().findExecutedState().orElse(null);
+    if (state == null) {
+      return Optional.of(self + " has not joined a group");
+    }
+    if (state.getLevel() >= level) {
+      return Optional.empty();
+    }
+    Optional<String> refusal = state.findLevelRefusal(level);
+    if (refusal.isEmpty()) {
+      modules
+          .node()
+          .submit(
+              new NodeRequest.Submit(new Command.RaiseLevel(state.getEpoch(), level, requester)));
+    }
+    return refusal;
   }
 
   @Override

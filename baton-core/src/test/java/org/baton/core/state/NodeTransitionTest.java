@@ -7,6 +7,7 @@ import java.util.List;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.platform.Release;
 import org.baton.spi.Roster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,7 +88,7 @@ class NodeTransitionTest {
     apply(
         new Command.ChangeView(
             state.getEpoch(),
-            List.of(new Joiner(createPeer(memberId), nodeId)),
+            List.of(new Joiner(createPeer(memberId), nodeId, Release.CURRENT)),
             List.of(),
             List.of()));
   }

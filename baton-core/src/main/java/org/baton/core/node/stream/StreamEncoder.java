@@ -18,6 +18,7 @@ import org.baton.core.slot.PackedRuns;
 import org.baton.core.slot.SlotEvent;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.Durability;
+import org.baton.core.state.Features;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.ShutdownPhase;
@@ -58,14 +59,16 @@ final class StreamEncoder {
       Optional<Deployment> deployment,
       Optional<Durability> durability,
       Map<Long, Long> senderSequences,
-      ShutdownPhase shutdown) {
+      ShutdownPhase shutdown,
+      Optional<Features> features) {
     StreamRecord.NextState applyTo(GroupState previous) {
       GroupState state =
           new GroupState(
               membership.orElse(previous.membership()),
               deployment.orElse(previous.deployment()),
               durability.or(previous::durability),
-              shutdown);
+              shutdown,
+              features.orElse(previous.features()));
       return new StreamRecord.NextState(state, senderSequences);
     }
   }
@@ -90,6 +93,13 @@ final class StreamEncoder {
       case StreamRecord.Skipped skipped -> {
         previousState = Optional.of(skipped.state());
         writer.append(RecordTypes.SKIPPED, NOTICE_CODEC.encode(skipped));
+      }
+      case StreamRecord.Traced traced -> {
+        byte[] bytes = NOTICE_CODEC.encode(traced);
+        writer.append(
+            RecordTypes.ADDRESSED_NOTICE,
+            Long.BYTES + bytes.length,
+            body -> body.putLong(traced.trace().senderId()).put(bytes));
       }
       case StreamRecord.Notice notice ->
           writer.append(RecordTypes.NOTICE, NOTICE_CODEC.encode(notice));
@@ -149,7 +159,8 @@ final class StreamEncoder {
         findChange(next.state(), GroupState::deployment),
         findChange(next.state(), GroupState::durability).flatMap(durability -> durability),
         next.senderSequences(),
-        next.state().shutdown());
+        next.state().shutdown(),
+        findChange(next.state(), GroupState::features));
   }
 
   private <T> Optional<T> findChange(GroupState state, Function<GroupState, T> getPart) {
