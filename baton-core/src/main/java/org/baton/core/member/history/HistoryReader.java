@@ -218,7 +218,9 @@ public final class HistoryReader {
     }
     // On a slower link, more than one batch ahead could waste it.
     readAheadCount =
-        durationNanos < TARGET_BATCH_NANOS && batchBytes == maxBatchBytes ? MAX_READ_AHEAD_COUNT : 1;
+        durationNanos < TARGET_BATCH_NANOS && batchBytes == maxBatchBytes
+            ? MAX_READ_AHEAD_COUNT
+            : 1;
     wasEnlarged = batchBytes > previousBytes;
   }
 }

@@ -93,10 +93,15 @@ final class CreditController {
     long previousIndex = pace.getIndex();
     pace.updateIndex(nowNanos);
     paceAdvanceNanos = pace.getIndex() > previousIndex ? nowNanos : paceAdvanceNanos;
-    long passedCost = targetDelay.isProbing() ? window.advancePace(pace.getIndex(), nowNanos) : window.updateCost(pace.getIndex(), totalCost > window.getCost(), targetDelayNanos, nowNanos);
+    long passedCost =
+        targetDelay.isProbing()
+            ? window.advancePace(pace.getIndex(), nowNanos)
+            : window.updateCost(
+                pace.getIndex(), totalCost > window.getCost(), targetDelayNanos, nowNanos);
 
     boolean isStalled =
-        Math.min(window.getLagNanos(nowNanos), nowNanos - paceAdvanceNanos) > Math.min(targetDelayNanos, MAX_STALL_NANOS);
+        Math.min(window.getLagNanos(nowNanos), nowNanos - paceAdvanceNanos)
+            > Math.min(targetDelayNanos, MAX_STALL_NANOS);
     Credit.Load load = isStalled ? Credit.Load.STALLED : classifyDemand(totalCost);
     saturationNanos =
         switch (load) {

@@ -8,8 +8,7 @@ import org.baton.core.service.MemberReport;
  * @param consumedIndex includes the buffered messages, so that a socket client can send before it
  *     reads
  */
-record FlowReport(
-    long memberId, long consumedIndex, long demand, boolean isWaiting) {
+record FlowReport(long memberId, long consumedIndex, long demand, boolean isWaiting) {
   static FlowReport of(MemberReport report) {
     return new FlowReport(
         report.memberId(),

@@ -117,7 +117,8 @@ final class TargetDelay {
     long maxNanos = Math.max(lastEstimateNanos, isObvious ? 2 * cycleBeforeProbeNanos : delayNanos);
     long nanos = Math.max(Math.min(estimateNanos, maxNanos), Window.MIN_DELAY_NANOS);
     boolean isSettled = 4 * nanos > 3 * delayNanos && estimateNanos <= nanos;
-    delaysBeforeProbe = isProbing() && isSettled ? DELAYS_BETWEEN_PROBES : DELAYS_BEFORE_FIRST_PROBE;
+    delaysBeforeProbe =
+        isProbing() && isSettled ? DELAYS_BETWEEN_PROBES : DELAYS_BEFORE_FIRST_PROBE;
     delayNanos = nanos;
     lastEstimateNanos = estimateNanos;
     restartMeasurement(window);

@@ -1,12 +1,12 @@
 package org.baton.core.node.flow;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import org.baton.api.Peer;
 import org.baton.core.credit.CostLedger;
 import org.baton.core.credit.SendCredit;
