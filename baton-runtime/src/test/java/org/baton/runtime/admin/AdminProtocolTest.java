@@ -1,7 +1,5 @@
 package org.baton.runtime.admin;
 
-import org.baton.core.state.UpgradeStatus;
-import org.baton.core.platform.Release;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +30,8 @@ import org.baton.core.assembly.ManagedMember;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.node.health.GroupLatency;
 import org.baton.core.platform.Network;
+import org.baton.core.platform.Release;
+import org.baton.core.state.UpgradeStatus;
 import org.baton.runtime.admin.AdminClient.UnavailableException;
 import org.baton.runtime.admin.SwapProgress.Phase;
 import org.baton.transport.AdminConnection;
@@ -148,10 +148,12 @@ class AdminProtocolTest {
   void answersAnotherVersionOrAMalformedRequestWithTheCause() throws IOException {
     Peer server = startServer(true, outcome);
 
-    String prefix = server.name() + " runs " + Release.CURRENT + ", and cannot decode the request: ";
+    String prefix =
+        server.name() + " runs " + Release.CURRENT + ", and cannot decode the request: ";
     assertThat(sendBytes(server, new byte[] {9, 0}))
         .isEqualTo(
-            new AdminMessage.Failure(prefix + "admin protocol version 9 is not supported; expected 3"));
+            new AdminMessage.Failure(
+                prefix + "admin protocol version 9 is not supported; expected 3"));
     assertThat(sendBytes(server, new byte[] {3, 0}))
         .isEqualTo(new AdminMessage.Failure(prefix + "tag 0 is no AdminMessage"));
   }
@@ -179,7 +181,7 @@ class AdminProtocolTest {
         (_, method, arguments) ->
             switch (method.getName()) {
               case "getUpgradeStatus" -> UpgradeStatus.UNKNOWN;
- case "getSelf" -> self;
+              case "getSelf" -> self;
               case "getStatus" -> createStatus(hasMajority);
               case "collectDiagnostics" -> CompletableFuture.completedFuture(NO_DIAGNOSTICS);
               case "swap" -> {
