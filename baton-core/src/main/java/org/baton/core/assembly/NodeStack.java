@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.core.slot.StateHashes;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.List;
@@ -110,8 +111,9 @@ public final class NodeStack {
     store =
         stack.install(
             FixedModule.BLOCK_STORE, context -> new BlockStoreModule(context, local, true));
-    replicatedLog = stack.install(FixedModule.LOG, context -> new ReplicatedLog(context, local));
-    delivery = stack.install(FixedModule.DELIVERY, context -> new DeliveryModule(context, local));
+    StateHashes hashes = new StateHashes();
+    replicatedLog = stack.install(FixedModule.LOG, context -> new ReplicatedLog(context, local, hashes));
+    delivery = stack.install(FixedModule.DELIVERY, context -> new DeliveryModule(context, local, hashes));
     outbox =
         stack.install(
             FixedModule.OUTBOX, context -> new OutboxModule(context, local, delegate.sends()));

@@ -89,6 +89,9 @@ public sealed interface StreamRecord {
    */
   record Closed(List<Removal> removals, String reason) implements Notice {}
 
+  /** The node cannot continue under any delegate, and its members fail. */
+  record Failed(String detail) implements Notice {}
+
   /** The preceding slot contains {@code barrier}. */
   record BarrierExecuted(Command.Barrier barrier) implements Notice {}
 

@@ -9,6 +9,7 @@ import org.baton.spi.service.Round;
  * One entry of the log. Executing it delivers {@code runs}, then applies {@code commands}.
  *
  * @param previousRound the round of the slot before this one
+ * @param stateHash that of the proposer after {@link #getStateSlot}. See {@link StateHashes}
  */
 public record Slot(
     Round round,
@@ -16,7 +17,12 @@ public record Slot(
     Round previousRound,
     long proposerId,
     RunSequence runs,
-    List<Command> commands) {
+    List<Command> commands, long stateAge, int stateHash) {
+  /** Returns the last slot that the proposer had executed. */
+  public long getStateSlot() {
+    return index - stateAge;
+  }
+
 
   public Cut getCut() {
     return runs.cut();

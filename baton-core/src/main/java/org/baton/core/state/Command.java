@@ -23,6 +23,10 @@ public sealed interface Command {
     return equals(other);
   }
 
+  default boolean mayEndEpoch() {
+    return this instanceof ChangeView || this instanceof CommitView || this instanceof RaiseLevel;
+  }
+
   /** Returns a command that replaces both this one and {@code earlier}, if there is one. */
   default Optional<Command> mergeWith(Command earlier) {
     return repeats(earlier) ? Optional.of(this) : Optional.empty();

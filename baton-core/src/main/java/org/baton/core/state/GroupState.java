@@ -51,6 +51,10 @@ public record GroupState(
         features.startGeneration(founder, release));
   }
 
+  public GroupState withMembers(Membership newMembership, Optional<Durability> newDurability) {
+    return new GroupState(newMembership, deployment, newDurability, shutdown, features);
+  }
+
   /** Returns the roster of nodes, as {@code ownNode} sees it. */
   public Roster createRoster(Peer ownNode) {
     List<Node> voting = membership.nodes().stream().filter(Node::voting).toList();

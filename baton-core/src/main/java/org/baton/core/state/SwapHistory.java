@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import org.baton.core.platform.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -138,7 +139,8 @@ public record SwapHistory(
     return UUID.nameUUIDFromBytes(id.getBytes(UTF_8)).getLeastSignificantBits();
   }
 
+  /** The result decides what is retained, so it must not change with a later level's fields. */
   private static int countBytes(List<Entry> entries) {
-    return entries.stream().mapToInt(entry -> ENTRY_CODEC.encode(entry).length).sum();
+    return entries.stream().mapToInt(entry -> ENTRY_CODEC.encodeAtLevel(entry, Release.FIRST_LEVEL).length).sum();
   }
 }

@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import org.baton.spi.codec.Codec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +12,8 @@ import org.baton.api.SwapRequest;
 
 /** The effect of one slot's commands: the next state, and the swap records that it adds. */
 public record Transition(GroupState state, List<SwapRecord> swapEvents) {
+  private static final Codec<GroupState> STATE_CODEC = Codec.of(GroupState.class);
+
   /**
    * Applies {@code commands} in order.
    *
@@ -130,6 +133,10 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
     }
     editor.advanceSwap(membership.voters());
     GroupState next = new GroupState(membership, editor.build(), views.build(), shutdown, features);
+    if (!next.equals(current)) {
+      // An older release would lose these parts, and would differ from this one once they count.
+      next = STATE_CODEC.restrictToLevel(next, next.getLevel()).orElseThrow();
+    }
     return new Transition(next.equals(current) ? current : next, swapEvents);
   }
 

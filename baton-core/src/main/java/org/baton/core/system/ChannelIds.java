@@ -34,5 +34,7 @@ public final class ChannelIds {
   public static final int RESPONSE_PROBES = 45;
   public static final int SWAP_APPROVALS = 50;
 
+  public static final int STATE_HASHES = 60;
+
   private ChannelIds() {}
 }

@@ -1,5 +1,6 @@
 package org.baton.spi.codec;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.Type;
@@ -50,8 +51,38 @@ public final class Codec<T> {
   }
 
   public byte[] encode(T value) {
-    WireWriter writer = new WireWriter();
+    return writeValue(value, new WireWriter(Integer.MAX_VALUE, false));
+  }
+
+  /**
+   * Returns the same bytes in every process and release that has the feature level {@code level}.
+   * They omit the components whose {@link Since} is higher, and the elements of lists, maps and
+   * optionals that need a later record or constant. Maps are sorted.
+   *
+   * @throws IllegalArgumentException if {@code value} itself needs a later record or constant
+   */
+  public byte[] encodeAtLevel(T value, int level) {
+    return writeValue(value, new WireWriter(level, true));
+  }
+
+  /**
+   * Returns {@code value} without the parts that {@link #encodeAtLevel} omits, or empty if it does
+   * not exist at {@code level}. This costs nothing unless the type has a part above that level.
+   */
+  public Optional<T> restrictToLevel(T value, int level) {
+    if (layout.getLevel() <= level) {
+      return Optional.of(value);
+    }
+    WireWriter writer = new WireWriter(level, false);
+    layout.write(writer, value);
+    return writer.isInvalid() ? Optional.empty() : Optional.of(decode(writer.toByteArray()));
+  }
+
+  private byte[] writeValue(T value, WireWriter writer) {
     layout.write(writer, requireNonNull(value));
+    if (writer.isInvalid()) {
+      throw new IllegalArgumentException(value + " needs a higher feature level");
+    }
     return writer.toByteArray();
   }
 

@@ -1,5 +1,8 @@
 package org.baton.spi.codec;
 
+import java.lang.reflect.Field;
+import java.util.stream.Stream;
+import java.util.TreeMap;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
@@ -62,10 +65,7 @@ final class Layouts extends ClassValue<Layout> {
       return RecordLayoutGenerator.generateLayout(type, this);
     }
     if (type.isEnum()) {
-      Object[] constants = type.getEnumConstants();
-      return createLayout(
-          (out, value) -> out.write(Arrays.asList(constants).indexOf(value)),
-          in -> constants[in.readInt(0, constants.length - 1)]);
+      return deriveEnum(type);
     }
     if (type.isSealed()) {
       return deriveSealed(type);
@@ -101,10 +101,32 @@ final class Layouts extends ClassValue<Layout> {
     throw new IllegalArgumentException("a message cannot contain " + type.getTypeName());
   }
 
+  private static Layout deriveEnum(Class<?> type) {
+    Object[] constants = type.getEnumConstants();
+    int[] levels = new int[constants.length];
+    List<String> names = Stream.of(constants).map(it -> ((Enum<?>) it).name()).toList();
+    for (Field field : type.getDeclaredFields()) {
+      if (field.isEnumConstant()) {
+        levels[names.indexOf(field.getName())] = Layout.readLevel(field);
+      }
+    }
+    return createLayout(
+            (out, value) -> {
+              int ordinal = Arrays.asList(constants).indexOf(value);
+              out.requireLevel(levels[ordinal]);
+              out.write(ordinal);
+            },
+            in -> constants[in.readInt(0, constants.length - 1)])
+        .includeLevel(Arrays.stream(levels).max().orElse(0));
+  }
+
   private static Layout deriveList(Layout element) {
     return createLayout(
         (out, value) -> {
           Object[] items = ((List<?>) value).toArray();
+          if (!out.includesLevel(element.getLevel())) {
+            items = Stream.of(items).filter(item -> element.isWritable(out, item)).toArray();
+          }
           out.write(items.length);
           for (Object item : items) {
             element.write(out, item);
@@ -115,14 +137,33 @@ final class Layouts extends ClassValue<Layout> {
           for (int index = 0; index < items.length; index++) {
             items[index] = element.read(in);
           }
-          return List.of(items);
-        });
+          return List.of(items); }).includeLevel(element.getLevel());
+  }
+
+  private static Map<?, ?> sortEntries(Map<?, ?> map, Layout key, WireWriter out) {
+    Map<byte[], Map.Entry<?, ?>> entries = new TreeMap<>(Arrays::compareUnsigned);
+    for (Map.Entry<?, ?> entry : map.entrySet()) {
+      WireWriter keyWriter = out.createSibling();
+      key.write(keyWriter, entry.getKey());
+      entries.put(keyWriter.toByteArray(), entry);
+    }
+    Map<Object, Object> sorted = new LinkedHashMap<>();
+    entries.values().forEach(entry -> sorted.put(entry.getKey(), entry.getValue()));
+    return sorted;
   }
 
   private static Layout deriveMap(Layout key, Layout mapped) {
+    int level = Math.max(key.getLevel(), mapped.getLevel());
     return createLayout(
         (out, value) -> {
           Map<?, ?> map = (Map<?, ?>) value;
+          if (!out.includesLevel(level)) {
+            map = new LinkedHashMap<>(map);
+            map.entrySet().removeIf(it -> !key.isWritable(out, it.getKey()) || !mapped.isWritable(out, it.getValue()));
+          }
+          if (out.sortsMaps()) {
+            map = sortEntries(map, key, out);
+          }
           out.write(map.size());
           map.forEach(
               (entryKey, entryValue) -> {
@@ -135,18 +176,17 @@ final class Layouts extends ClassValue<Layout> {
           for (int remaining = in.readCount(); remaining > 0; remaining--) {
             map.put(key.read(in), mapped.read(in));
           }
-          return Collections.unmodifiableMap(map);
-        });
+          return Collections.unmodifiableMap(map); }).includeLevel(level);
   }
 
   private static Layout deriveOptional(Layout element) {
     return createLayout(
         (out, value) -> {
-          Optional<?> optional = (Optional<?>) value;
+          Optional<?> optional = ((Optional<?>) value).filter(item -> element.isWritable(out, item));
           out.write(optional.isPresent() ? 1 : 0);
           optional.ifPresent(item -> element.write(out, item));
         },
-        in -> in.readInt(0, 1) == 1 ? Optional.of(element.read(in)) : Optional.empty());
+        in -> in.readInt(0, 1) == 1 ? Optional.of(element.read(in)) : Optional.empty()).includeLevel(element.getLevel());
   }
 
   /** The tag is a hash of the subtype's simple name, so adding a subtype changes no other tag. */
@@ -154,6 +194,8 @@ final class Layouts extends ClassValue<Layout> {
     Class<?>[] subtypes = type.getPermittedSubclasses();
     int[] tags = new int[subtypes.length];
     Layout[] layouts = new Layout[subtypes.length];
+    int[] levels = new int[subtypes.length];
+    int maxLevel = 0;
     Set<Integer> usedTags = new HashSet<>();
     for (int index = 0; index < subtypes.length; index++) {
       Class<?> subtype = subtypes[index];
@@ -163,6 +205,8 @@ final class Layouts extends ClassValue<Layout> {
             subtype.getName() + " is not a record, or its name hashes like another subtype's");
       }
       layouts[index] = get(subtype);
+      levels[index] = Layout.readLevel(subtype);
+      maxLevel = Math.max(maxLevel, Math.max(levels[index], layouts[index].getLevel()));
     }
     return createLayout(
         (out, value) -> {
@@ -170,7 +214,8 @@ final class Layouts extends ClassValue<Layout> {
           while (subtypes[index] != value.getClass()) {
             index++;
           }
-          out.write(tags[index]);
+          out.requireLevel(levels[index]);
+ out.write(tags[index]);
           layouts[index].write(out, value);
         },
         in -> {
@@ -180,8 +225,7 @@ final class Layouts extends ClassValue<Layout> {
               return layouts[index].read(in);
             }
           }
-          throw new MalformedMessageException("tag " + tag + " is no " + type.getSimpleName());
-        });
+          throw new MalformedMessageException("tag " + tag + " is no " + type.getSimpleName()); }).includeLevel(maxLevel);
   }
 
   private static Layout createLayout(

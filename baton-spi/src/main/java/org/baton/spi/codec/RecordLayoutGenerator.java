@@ -1,5 +1,7 @@
 package org.baton.spi.codec;
 
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import java.lang.classfile.Label;
 import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
 import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_Object;
@@ -54,7 +56,7 @@ final class RecordLayoutGenerator {
   private static final MethodTypeDesc WRITE = MethodTypeDesc.of(CD_void, WRITER, CD_Object);
   private static final MethodTypeDesc READ = MethodTypeDesc.of(CD_Object, READER);
 
-  private record Component(Class<?> type, MethodHandle accessor, Layout layout) {}
+  private record Component(Class<?> type, MethodHandle accessor, Layout layout, int level) {}
 
   private final List<Component> components = new ArrayList<>();
   private final List<Object> constants = new ArrayList<>();
@@ -67,11 +69,17 @@ final class RecordLayoutGenerator {
     MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
     MethodType constructorType = MethodType.methodType(void.class);
     for (RecordComponent component : type.getRecordComponents()) {
+      int level = Layout.readLevel(component);
+      if (!components.isEmpty() && level < components.getLast().level()) {
+        throw new IllegalArgumentException(
+            "%s.%s needs a @Since of at least %d, like the component before it"
+                .formatted(type.getName(), component.getName(), components.getLast().level()));
+      }
       components.add(
           new Component(
               component.getType(),
               eraseTypes(lookup.unreflect(component.getAccessor())),
-              layouts.deriveComponent(component.getGenericType())));
+              layouts.deriveComponent(component.getGenericType()), level));
       constructorType = constructorType.appendParameterTypes(component.getType());
     }
     constructor = eraseTypes(lookup.findConstructor(type, constructorType).asFixedArity());
@@ -87,7 +95,7 @@ final class RecordLayoutGenerator {
           .lookupClass()
           .asSubclass(Layout.class)
           .getDeclaredConstructor()
-          .newInstance();
+          .newInstance().includeLevel(generator.components.stream().mapToInt(it -> Math.max(it.level(), it.layout().getLevel())).max().orElse(0));
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("cannot access the record " + type.getName(), e);
     }
@@ -107,7 +115,14 @@ final class RecordLayoutGenerator {
 
   private void emitWrite(CodeBuilder code) {
     emitBeginRecord(code, WRITER);
+    Label end = code.newLabel();
     for (Component component : components) {
+      if (component.level() > 0) {
+        code.aload(1)
+            .loadConstant(component.level())
+            .invokevirtual(WRITER, "includesLevel", MethodTypeDesc.of(CD_boolean, CD_int))
+            .ifeq(end);
+      }
       if (component.type().isPrimitive()) {
         MethodTypeDesc overload = MethodTypeDesc.of(CD_void, describeClass(component.type()));
         loadWriterAndValue(code, component).invokevirtual(WRITER, "write", overload);
@@ -116,7 +131,7 @@ final class RecordLayoutGenerator {
         loadWriterAndValue(code, component).invokevirtual(LAYOUT, "write", WRITE);
       }
     }
-    emitEndRecord(code, WRITER).return_();
+    emitEndRecord(code.labelBinding(end), WRITER).return_();
   }
 
   private CodeBuilder loadWriterAndValue(CodeBuilder code, Component component) {

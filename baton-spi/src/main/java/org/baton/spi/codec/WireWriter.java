@@ -6,8 +6,38 @@ import java.util.Arrays;
 final class WireWriter {
   private static final int MAX_VARINT_BYTES = 10;
 
+  private final int level;
+  private final boolean sortsMaps;
   private byte[] bytes = new byte[128];
   private int length;
+  private boolean isInvalid;
+
+  WireWriter(int level, boolean sortsMaps) {
+    this.level = level;
+    this.sortsMaps = sortsMaps;
+  }
+
+  /** Returns an empty writer with the same settings. */
+  WireWriter createSibling() {
+    return new WireWriter(level, sortsMaps);
+  }
+
+  boolean includesLevel(int partLevel) {
+    return partLevel <= level;
+  }
+
+  /** Invalidates the result if this writer is below {@code variantLevel}. */
+  void requireLevel(int variantLevel) {
+    isInvalid |= variantLevel > level;
+  }
+
+  boolean isInvalid() {
+    return isInvalid;
+  }
+
+  boolean sortsMaps() {
+    return sortsMaps;
+  }
 
   /** Writes a zigzag varint. */
   void write(long value) {

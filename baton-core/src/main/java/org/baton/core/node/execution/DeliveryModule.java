@@ -1,5 +1,6 @@
 package org.baton.core.node.execution;
 
+import org.baton.core.slot.StateHashes;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -66,6 +67,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private final DeliveryFilter filter;
   private final TurnBudget budget;
   private final Timer executionTimer;
+  private final StateHashes hashes;
+  private final DivergenceDetector divergence;
   private final Map<Long, Long> lanePositions = new HashMap<>();
   private final ArrayDeque<ResolvedBlock> resolvedBlocks = new ArrayDeque<>();
   private @Nullable Current current;
@@ -79,7 +82,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
   /** The state that has removed this node. */
   private @Nullable GroupState finalState;
 
-  public DeliveryModule(ModuleContext context, LocalMember local) {
+  public DeliveryModule(ModuleContext context, LocalMember local, StateHashes hashes) {
+    this.hashes = hashes;
     this.self = local.self();
     this.members = context.require(NodeMembers.SERVICE);
     this.stream = context.require(NodeStream.SERVICE);
@@ -89,6 +93,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     this.filter = new DeliveryFilter(id -> resolvedBlocks.add(new ResolvedBlock(executedSlot, id)));
     this.budget = local.turnBudget();
     this.executionTimer = new Timer(context, this::executeDecidedSlots);
+    this.divergence = new DivergenceDetector(context, local, hashes, () -> requireNonNull(current).roster(), () -> executionTimer.schedule(0));
     context.subscribe(GroupLog.SERVICE, this::executeDecidedSlots);
     context.provide(Group.SERVICE, this);
   }
@@ -201,6 +206,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
       }
     }
     boolean isSkip = current != null;
+    hashes.clear();
+    divergence.cancelDispute();
     if (current == null || current.state().getEpoch() != saved.state().getEpoch()) {
       events.onEpoch(saved.epochStart());
     }
@@ -228,6 +235,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
       Slot slot = log.findExecutableSlot(executedSlot + 1).orElse(null);
       // The slots that follow the end of an epoch are void, even if they were decided.
       if (slot == null || slot.round().epoch() != current.state().getEpoch()) {
+        break;
+      }
+      if (!divergence.permitsSlot(slot)) {
         break;
       }
       execute(slot, current);
@@ -275,6 +285,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     if (finalState != null) {
       events.onRemoved(finalState, executed);
     } else {
+      hashes.advanceTo(slot.index());
       log.markExecuted(slot.getPosition(), requireNonNull(current).roster());
       events.onExecuted(executed);
     }
@@ -362,7 +373,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
 
         settledEpoch = Math.max(settledEpoch, checkpoint.settledEpoch());
         events.onCheckpoint(checkpoint);
-      }
+      } else if (command.mayEndEpoch()) {
+ divergence.recordEpochCommand(slot.index());
+}
     }
     Transition transition =
         Transition.apply(
@@ -442,6 +455,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
 
   private void publish(Current next) {
     current = next;
+    hashes.recordState(executedSlot, next.state(), next.epochStart().orderedIndex());
     events.onState(next.state(), next.roster());
   }
 

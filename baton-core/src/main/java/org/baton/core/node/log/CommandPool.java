@@ -29,6 +29,11 @@ final class CommandPool {
     this.clock = clock;
   }
 
+  /** Returns what every member at {@code level} would decode, or empty for a later command. */
+  static Optional<Command> restrictToLevel(Command command, int level) {
+    return CODEC.restrictToLevel(command, level);
+  }
+
   void add(Command command) {
     removeExpired();
     Command merged = command;

@@ -1,5 +1,7 @@
 package org.baton.core.node.log;
 
+import org.baton.core.state.Command;
+import org.baton.core.slot.RunSequence;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -22,6 +24,13 @@ final class ProposalGate {
   private final Deque<EndorsedRuns> runs = new ArrayDeque<>();
 
   private @Nullable Round proposingRound;
+
+  
+  /**
+   * The last slot of this round that may end the epoch. Runs wait for its execution: otherwise they
+   * would be void, and a node that wrongly stayed in the epoch would deliver them.
+   */
+  private long epochCommandSlot;
 
   private boolean wasProposable;
   private boolean wasUrgent;
@@ -50,12 +59,13 @@ final class ProposalGate {
     if (!Objects.equals(round, proposingRound)) {
       proposingRound = round;
       runs.clear();
+      epochCommandSlot = 0;
 
       wasProposable = false;
       logEvents.onProposingRound(Optional.ofNullable(round));
     }
     boolean isProposable = canPropose(replica);
-    boolean isUrgent = isProposable && (!runs.isEmpty() || !commands.isPeriodic());
+    boolean isUrgent = isProposable && (hasRuns(replica) || !commands.isPeriodic());
     if (isProposable && (!wasProposable || (isUrgent && !wasUrgent))) {
       exchangeEvents.onProposable(isUrgent);
     }
@@ -69,7 +79,7 @@ final class ProposalGate {
         && replica.isBelowUndecidedLimit()
         && (!commands.isEmpty()
             || replica.getLog().getLast().round().epoch() < replica.getEpoch()
-            || (!runs.isEmpty() && limit.getAvailableBytes(replica.getLog()) > 0));
+            || (hasRuns(replica) && limit.getAvailableBytes(replica.getLog()) > 0));
   }
 
   /** Returns the new slot, or null if there can be none. */
@@ -78,6 +88,22 @@ final class ProposalGate {
     if (!replica.isProposer() || !canPropose(replica)) {
       return null;
     }
-    return replica.propose(limit.takeRuns(runs, replica.getLog()), commands.toList());
+    RunSequence sequence =
+        awaitsEpochCommand(replica) ? RunSequence.EMPTY : limit.takeRuns(runs, replica.getLog());
+    Slot slot = replica.propose(sequence, commands.toList());
+    for (Command command : slot.commands()) {
+      if (command.mayEndEpoch()) {
+        epochCommandSlot = slot.index();
+      }
+    }
+    return slot;
+  }
+
+  private boolean hasRuns(Replica replica) {
+    return !runs.isEmpty() && !awaitsEpochCommand(replica);
+  }
+
+  private boolean awaitsEpochCommand(Replica replica) {
+    return replica.getExecutedIndex() < epochCommandSlot;
   }
 }

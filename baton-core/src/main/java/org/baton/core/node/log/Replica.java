@@ -1,5 +1,7 @@
 package org.baton.core.node.log;
 
+import org.baton.spi.codec.Codec;
+import org.baton.core.slot.StateHashes;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.service.Lanes;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class Replica {
   /** Bounds the suffix that a recovery has to transfer. */
   private static final int MAX_UNDECIDED_SLOTS = 128;
+
+  private static final Codec<Slot> SLOT_CODEC = Codec.of(Slot.class);
 
   /** Learns of each change, synchronously. */
   interface Observer {
@@ -46,6 +50,7 @@ final class Replica {
   private final Peer self;
   private final Clock clock;
   private final Lanes lanes;
+  private final StateHashes hashes;
   private final Observer observer;
   private final SlotLog log;
   private long epoch;
@@ -58,7 +63,8 @@ final class Replica {
   private @Nullable SavedReplica savedState;
   private long lastProgressNanos;
 
-  Replica(Position base, long epoch, Roster roster, Clock clock, Lanes lanes, Observer observer) {
+  Replica(Position base, long epoch, Roster roster, Clock clock, Lanes lanes, StateHashes hashes, Observer observer) {
+    this.hashes = hashes;
     this.self = roster.getSelf();
     this.clock = clock;
     this.lanes = lanes;
@@ -230,8 +236,10 @@ final class Replica {
   /** Appends a slot of the promised round. The caller is the proposer, or has the round's grant. */
   Slot propose(RunSequence runs, List<Command> commands) {
     Position last = log.getLast();
-    Slot slot =
-        new Slot(getPromisedRound(), last.index() + 1, last.round(), self.id(), runs, commands);
+    long index = last.index() + 1;
+    Slot complete = new Slot(getPromisedRound(), index, last.round(), self.id(), runs, commands, index - hashes.getLastSlot(), hashes.getLastHash());
+    // An older release would skip a later level's parts, and omit them when it passes the slot on.
+    Slot slot = SLOT_CODEC.restrictToLevel(complete, roster.getLevel()).orElseThrow();
     log.append(slot);
     observer.onAppended(slot);
     return slot;

@@ -1,5 +1,6 @@
 package org.baton.core.node.log;
 
+import org.baton.core.slot.StateHashes;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.LongObjectHashMap;
@@ -49,6 +50,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   private final Peer self;
   private final Clock clock;
   private final Lanes lanes;
+  private final StateHashes hashes;
   private final NodeMembers members;
   private final SlotExchange.Events exchangeEvents;
   private final GroupLog.Events logEvents;
@@ -68,7 +70,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   private @Nullable Replica replica;
   private long turnHeldBytes;
 
-  public ReplicatedLog(ModuleContext context, LocalMember local) {
+  public ReplicatedLog(ModuleContext context, LocalMember local, StateHashes hashes) {
+    this.hashes = hashes;
     this.self = local.self();
     this.clock = context.require(Clock.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
@@ -170,7 +173,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   @Override
   public void enterEpoch(long epoch, Position boundary, Roster roster) {
     if (replica == null) {
-      replica = new Replica(boundary, epoch, roster, clock, lanes, new ReplicaObserver());
+      replica = new Replica(boundary, epoch, roster, clock, lanes, hashes, new ReplicaObserver());
     } else {
       replica.enterEpoch(epoch, boundary, roster);
     }
@@ -215,6 +218,10 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   /** The command stays in this member's pool too, in case this member becomes the proposer. */
   @Override
   public void submit(Command command) {
+    CommandPool.restrictToLevel(command, getReplica().getRoster().getLevel()).ifPresent(this::submitRestricted);
+  }
+
+  private void submitRestricted(Command command) {
     Peer proposer = getReplica().getExpectedProposer();
     if (addCommand(command) && !proposer.equals(self)) {
       channel.send(proposer, new LogMessage.Submit(getReplica().getEpoch(), command, 1));
@@ -317,7 +324,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   /** Continues a predecessor's log. {@link #resume} follows once all modules know the state. */
   public void restore(SavedReplica saved, List<Slot> slots, Roster roster) {
     long epoch = saved.promisedRound().epoch();
-    replica = new Replica(saved.base(), epoch, roster, clock, lanes, new ReplicaObserver());
+    replica = new Replica(saved.base(), epoch, roster, clock, lanes, hashes, new ReplicaObserver());
     replica.restore(saved, slots);
     election.enterEpoch(roster);
     repair.updateRoster(roster);

@@ -1,5 +1,6 @@
 package org.baton.core.node.log;
 
+import org.baton.core.slot.StateHashes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
@@ -31,7 +32,7 @@ class ReplicaTest {
           1,
           new Roster(VOTERS.getFirst(), VOTERS, List.of(), new Roles(VOTERS, List.of())),
           createStub(Clock.class, () -> nowNanos),
-          createStub(Lanes.class, () -> true),
+          createStub(Lanes.class, () -> true), new StateHashes(),
           createStub(Replica.Observer.class, () -> 1));
 
   @Test
