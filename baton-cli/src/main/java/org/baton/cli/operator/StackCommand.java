@@ -39,7 +39,7 @@ public final class StackCommand extends AdminCommand {
     console.printReport(modules, Console.formatTable(rows));
     if (modules.stream().allMatch(module -> module.state() == ModuleBindings.State.FIXED)) {
       console.printProgress(
-          "only a host's delegate runs the swappable modules; 'baton status' shows the delegates");
+          "no swappable module runs here; a host runs them on one member, so ask its others");
     }
     return checkMajority(report, "its modules may be out of date") ? ExitCode.OK : EXIT_FAILED;
   }
