@@ -15,7 +15,7 @@ import javax.tools.ToolProvider;
 import org.baton.simulator.TakeoverScripts;
 import org.baton.simulator.cluster.Violation;
 
-/** A private copy of all of Baton's classes, in which one class has a planted bug. */
+/** A private copy of all of Baton's classes, in which some classes are patched. */
 final class MutatedStack implements AutoCloseable {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 
@@ -55,21 +55,13 @@ final class MutatedStack implements AutoCloseable {
     }
   }
 
-  MutatedStack(PlantedBug bug, Path directory) throws IOException {
-    String source = bug.writePatchedSource(directory).toString();
-    int exitCode =
-        ToolProvider.getSystemJavaCompiler()
-            .run(
-                null,
-                null,
-                null,
-                "-proc:none",
-                "-cp",
-                CLASS_PATH,
-                "-d",
-                directory.toString(),
-                source);
-    assertThat(exitCode).as("exit code of the compiler for %s", bug).isZero();
+  MutatedStack(List<SourcePatch> patches, Path directory) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of("-proc:none", "-cp", CLASS_PATH, "-d", directory.toString()));
+    for (SourcePatch patch : patches) {
+      arguments.add(patch.writeSource(directory).toString());
+    }
+    int exitCode = ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments.toArray(String[]::new));
+    assertThat(exitCode).as("exit code of the compiler for %s", patches).isZero();
 
     List<URL> urls = new ArrayList<>(List.of(directory.toUri().toURL()));
     for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {
@@ -89,10 +81,15 @@ final class MutatedStack implements AutoCloseable {
   }
 
   /** Returns the invariants that a seed shows to be broken. */
-  @SuppressWarnings("unchecked")
   List<String> findBrokenInvariants(long seed, Search search) throws ReflectiveOperationException {
-    Object runner = loader.loadClass(SeedRunner.class.getName()).getConstructor().newInstance();
-    return ((BiFunction<Long, String, List<String>>) runner).apply(seed, search.name());
+    return runInCopy(SeedRunner.class, seed, search.name());
+  }
+
+  /** Applies a new instance of the copy of {@code runnerType}. */
+  @SuppressWarnings("unchecked")
+  List<String> runInCopy(Class<? extends BiFunction<Long, String, List<String>>> runnerType, long seed, String argument) throws ReflectiveOperationException {
+    Object runner = loader.loadClass(runnerType.getName()).getConstructor().newInstance();
+    return ((BiFunction<Long, String, List<String>>) runner).apply(seed, argument);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.baton.simulator.mutation;
 
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -143,17 +144,11 @@ enum PlantedBug {
     };
   }
 
-  /** Writes the patched source file to {@code directory}, and returns its path. */
-  Path writePatchedSource(Path directory) throws IOException {
-    Path file =
-        Path.of(System.getProperty("baton.home"), "baton-core/src/main/java/org/baton/core")
-            .resolve(className + ".java");
-    String source = Files.readString(file);
-    int index = source.indexOf(original);
-    if (index < 0 || index != source.lastIndexOf(original)) {
-      throw new IllegalStateException(this + " needs exactly one '" + original + "' in " + file);
-    }
-    return Files.writeString(
-        directory.resolve(file.getFileName()), source.replace(original, replacement));
+  /** The state's hash would end a member before its history could show the bug to the checker. */
+  List<SourcePatch> listPatches() {
+    return List.of(
+        new SourcePatch(className, original, replacement),
+        new SourcePatch(
+            "slot/StateHashes", "hashesBySlot.put(slotIndex, hash);", "hash = 0;"));
   }
 }

@@ -15,7 +15,7 @@ final class PlantedBugTest {
   @ParameterizedTest
   @EnumSource
   void seedsFindABrokenInvariant(PlantedBug bug, @TempDir Path directory) throws Exception {
-    try (MutatedStack stack = new MutatedStack(bug, directory)) {
+    try (MutatedStack stack = new MutatedStack(bug.listPatches(), directory)) {
       Search search = bug.getSearch();
       long seed = 0;
       List<String> violations = List.of();
