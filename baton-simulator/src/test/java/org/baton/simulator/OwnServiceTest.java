@@ -64,12 +64,12 @@ final class OwnServiceTest {
   }
 
   public interface Delay {
-    Service<Delay, Service.None, Events> SERVICE =
-        Service.of(Delay.class, Service.None.class, Events.class);
+    Service<Delay, Service.None, Completions> SERVICE =
+        Service.of(Delay.class, Service.None.class, Completions.class);
 
     void delay(BlockId block);
 
-    interface Events {
+    interface Completions {
       void onDelayed(BlockId block);
     }
   }
@@ -353,7 +353,7 @@ final class OwnServiceTest {
 
   private static ProtocolModule provideDelay(ModuleContext context) {
     List<BlockId> blocks = new ArrayList<>();
-    Delay.Events events = context.getNotifier(Delay.SERVICE);
+    Delay.Completions events = context.getNotifier(Delay.SERVICE);
     Timer timer =
         new Timer(
             context,
