@@ -1,5 +1,6 @@
 package org.baton.checker;
 
+import org.baton.checker.history.DeliveryTimes;
 import static org.baton.checker.TimeSpan.NEVER;
 
 import java.util.ArrayList;
@@ -210,7 +211,7 @@ public final class Incarnation {
    */
   public long measureDeliveryLag(Incarnation reference, long index, long endNanos) {
     long ownNanos = findDeliveryTime(index, endNanos);
-    long referenceNanos = reference.history.getDeliveries().readTimes().findTime(index);
+    long referenceNanos = reference.readDeliveryTimes().findTime(index);
     return index > reference.history.getDeliveries().getRestoredIndex() && ownNanos > referenceNanos
         ? ownNanos - referenceNanos
         : 0;
@@ -220,7 +221,11 @@ public final class Incarnation {
    * Returns when it delivered the message at {@code index}, or {@code endNanos} if that is earlier.
    */
   long findDeliveryTime(long index, long endNanos) {
-    return Math.min(history.getDeliveries().readTimes().findTime(index), endNanos);
+    return Math.min(readDeliveryTimes().findTime(index), endNanos);
+  }
+
+  DeliveryTimes readDeliveryTimes() {
+    return history.getDeliveries().readTimes();
   }
 
   /** Returns the spans in which it was paused, slowed or on degraded links. */

@@ -1,5 +1,6 @@
 package org.baton.checker;
 
+import org.baton.checker.history.DeliveryTimes;
 import static org.baton.checker.TimeSpan.MILLISECOND;
 import static org.baton.checker.TimeSpan.NEVER;
 import static org.baton.checker.TimeSpan.SECOND;
@@ -116,12 +117,15 @@ final class RemovalCheck {
 
   /**
    * A view cannot overtake messages. An observer with a slow application, CPU or link must get it
-   * right after the last of them.
+   * right after the last of them, also while it catches up after that fault.
    */
   private long extendByBacklog(Incarnation observer, Incarnation crashed, long deadlineNanos) {
     GroupView removal = timeline.findRemoval(crashed).orElse(null);
     if (removal == null
-        || !observer.isThrottled(new TimeSpan(crashed.getStopNanos(), deadlineNanos))) {
+        || !observer.isThrottled(
+            new TimeSpan(
+                findLagStart(observer, removal.installer(), crashed.getStopNanos()),
+                deadlineNanos))) {
       return deadlineNanos;
     }
     long index =
@@ -135,6 +139,19 @@ final class RemovalCheck {
         observer.findDeliveryTime(index, endNanos) + CATCH_UP_NANOS,
         deadlineNanos,
         deadlineNanos + observer.measureDeliveryLag(removal.installer(), index, endNanos));
+  }
+
+  /** Returns since when {@code observer} has been behind {@code reference} at {@code endNanos}. */
+  private long findLagStart(Incarnation observer, Incarnation reference, long endNanos) {
+    DeliveryTimes own = observer.readDeliveryTimes();
+    DeliveryTimes other = reference.readDeliveryTimes();
+    long admissionNanos = timeline.findAdmission(observer).orElseThrow().timeNanos();
+    long nanos = endNanos;
+    while (own.findLastIndex(nanos) < other.findLastIndex(nanos - CATCH_UP_NANOS)
+        && nanos > admissionNanos) {
+      nanos -= CATCH_UP_NANOS;
+    }
+    return nanos;
   }
 
   /** Tells whether {@code pause} exceeds the tolerated length, and its end restores a majority. */

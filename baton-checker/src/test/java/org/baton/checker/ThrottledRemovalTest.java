@@ -1,5 +1,7 @@
 package org.baton.checker;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -23,6 +25,31 @@ class ThrottledRemovalTest {
   })
   void deadlineIsExtendedByTheDeliveryLagOfAThrottledMember(
       Fault.Kind kind, long lagMillis, boolean expectedToPass) {
+    assertRemovalResult(lagMillis, expectedToPass, group -> {
+      group.logFault(kind, 3);
+      return List.of();
+    });
+  }
+
+  /** The application was slow until 3 s before the crash. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void earlierSlowApplicationExtendsTheDeadlineOnlyUntilItHasCaughtUp(boolean hasBacklog) {
+    assertRemovalResult(4000, hasBacklog, group -> {
+      group.logFault(Fault.Kind.SLOW_CONSUMER, 3);
+      group.active.removeIf(it -> hasBacklog && it.equals(group.get(3)));
+      List<ScriptedGroup.Sent> messages = List.of(group.send(group.get(0), 0));
+      group.deliverAndAccept(messages);
+      group.advance(3000);
+      group.logFault(Fault.Kind.SLOW_CONSUMER_END, 3);
+      group.advance(3000);
+      return hasBacklog ? messages : List.of();
+    });
+  }
+
+  /** {@code fault} precedes the crash, and returns what member 3 has yet to deliver. */
+  private static void assertRemovalResult(
+      long lagMillis, boolean expectedToPass, Function<ScriptedGroup, List<ScriptedGroup.Sent>> fault) {
     List<MemoryHistorySink> sinks = new ArrayList<>();
     var group =
         new ScriptedGroup(
@@ -33,15 +60,19 @@ class ThrottledRemovalTest {
             });
     ScriptedMember laggard = group.get(3);
     List<ScriptedMember> survivors = group.select(0, 1, 2, 3);
-    group.logFault(kind, 3);
+    List<ScriptedGroup.Sent> backlog = new ArrayList<>(fault.apply(group));
     group.kill(4);
     group.advance(2000);
     group.active.remove(laggard);
     ScriptedGroup.Sent message = group.send(group.get(0), 0);
     group.deliverAndAccept(List.of(message));
+    backlog.add(message);
     group.installView(survivors);
     group.advance(lagMillis);
-    laggard.callbacks.onMessage(message.withIndex(group.lastIndex));
+    long index = group.lastIndex - backlog.size();
+    for (ScriptedGroup.Sent pending : backlog) {
+      laggard.callbacks.onMessage(pending.withIndex(++index));
+    }
     group.advance(5000 - lagMillis);
     laggard.callbacks.onView(
         new View(

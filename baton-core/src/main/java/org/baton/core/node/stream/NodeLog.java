@@ -280,7 +280,8 @@ public final class NodeLog implements BlockLog {
     if (!isTruncationDue) {
       return;
     }
-    isTruncationDue = false;
+    // A renewal needs the space of the blocks that it has copied.
+    isTruncationDue = getFirstBlockPosition() < renewalEnd;
     long start = writer.getState().start();
     long minPosition = isShort ? Math.clamp(maxOverrunPosition, start, getReclaimedEnd()) : start;
     long position = Math.min(checkpoint, getFirstBlockPosition());

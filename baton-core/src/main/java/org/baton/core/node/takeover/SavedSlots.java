@@ -1,5 +1,6 @@
 package org.baton.core.node.takeover;
 
+import java.util.Comparator;
 import java.util.ArrayDeque;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
@@ -67,8 +68,8 @@ final class SavedSlots {
     if (minPosition >= end) {
       return;
     }
-    for (Entry entry : entries) {
-      if (entry.position < end) {
+    Comparator<Entry> oldestFirst = Comparator.comparingLong(it -> it.position);
+    for (Entry entry : entries.stream().filter(it -> it.position < end).sorted(oldestFirst).toList()) {
         byte[] bytes = log.getSlotBytes(entry.slotIndex);
         long position =
             writer.tryAppend(RecordTypes.SLOT, bytes.length, Reserve.NONE, body -> body.put(bytes));
@@ -76,7 +77,6 @@ final class SavedSlots {
           break;
         }
         entry.position = position;
-      }
     }
     updateMinPosition();
   }
