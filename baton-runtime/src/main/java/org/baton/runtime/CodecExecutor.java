@@ -21,8 +21,11 @@ final class CodecExecutor implements Executor {
   /** Several times an undelayed wake-up. */
   private static final long START_TIMEOUT_NANOS = MICROSECONDS.toNanos(250);
 
-  /** More threads would compress faster than one protocol thread can order. */
-  private static final int MAX_THREAD_COUNT = 4;
+  /**
+   * The host of a hot sender needs over two. The count of CPUs is no guide, because
+   * bin/member-options lowers it on a shared host.
+   */
+  static final int THREAD_COUNT = 4;
 
   private final class QueuedTask implements Runnable {
     final Runnable task;
@@ -45,13 +48,14 @@ final class CodecExecutor implements Executor {
 
   private final AtomicInteger runningCount = new AtomicInteger();
   private final ThreadPoolExecutor pool;
+  private final boolean hasSingleCpu;
 
   CodecExecutor(ThreadFactory threads, int cpuCount) {
-    int threadCount = Math.min(cpuCount, MAX_THREAD_COUNT);
+    hasSingleCpu = cpuCount == 1;
     pool =
         new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
+            THREAD_COUNT,
+            THREAD_COUNT,
             0,
             SECONDS,
             new LinkedBlockingQueue<>(),
@@ -61,7 +65,7 @@ final class CodecExecutor implements Executor {
 
   /** See {@link org.baton.core.platform.Platform#getCodecExecutor}. */
   Executor selectExecutor(int byteCount) {
-    return byteCount < MIN_OFFLOADED_BYTES || pool.getCorePoolSize() == 1 ? Runnable::run : this;
+    return byteCount < MIN_OFFLOADED_BYTES || hasSingleCpu ? Runnable::run : this;
   }
 
   @Override
@@ -86,7 +90,7 @@ final class CodecExecutor implements Executor {
     if (delayNanos > 0) {
       return delayNanos;
     }
-    if (runningCount.get() >= pool.getCorePoolSize()) {
+    if (runningCount.get() >= THREAD_COUNT) {
       return Long.MAX_VALUE;
     }
     Runnable task = pool.getQueue().poll();

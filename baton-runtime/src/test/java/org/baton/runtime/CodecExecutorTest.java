@@ -39,8 +39,9 @@ class CodecExecutorTest {
                     });
     var codecs = new CodecExecutor(delayedThreads, 2);
     // These tasks start the threads, and bypass the queue.
-    codecs.execute(() -> {});
-    codecs.execute(() -> {});
+    for (int count = 0; count < CodecExecutor.THREAD_COUNT; count++) {
+      codecs.execute(() -> {});
+    }
     List<Thread> runners = new ArrayList<>();
     long beforeNanos = System.nanoTime();
     codecs.execute(() -> runners.add(Thread.currentThread()));
