@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * journal/decisions/codec-workers.md.
  */
 final class CodecExecutor implements Executor {
-  /** A hand-off costs both threads about as much as decompressing this much. */
-  private static final int MIN_OFFLOADED_BYTES = 8 << 10;
+  /** Handing off smaller tasks costs CPU time, and shortens no latency. */
+  private static final int MIN_OFFLOADED_BYTES = 32 << 10;
 
   /** Several times an undelayed wake-up. */
   private static final long START_TIMEOUT_NANOS = MICROSECONDS.toNanos(250);

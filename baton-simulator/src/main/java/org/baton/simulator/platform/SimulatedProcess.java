@@ -45,7 +45,7 @@ public final class SimulatedProcess implements Platform, Network {
   private static final long MAX_BULK_BYTES_PER_TURN = 256 << 10;
 
   /** As in the runtime. */
-  private static final int MIN_OFFLOADED_BYTES = 8 << 10;
+  private static final int MIN_OFFLOADED_BYTES = 32 << 10;
 
   private static final long NEVER = Long.MAX_VALUE;
   private static final byte[] NO_BODY = {};
