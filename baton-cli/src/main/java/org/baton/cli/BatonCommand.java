@@ -28,6 +28,7 @@ import org.baton.cli.operator.StackCommand;
 import org.baton.cli.operator.StatusCommand;
 import org.baton.cli.operator.SwapCommand;
 import org.baton.cli.operator.TailCommand;
+import org.baton.cli.operator.UpgradeCommand;
 import org.baton.runtime.NettyLogging;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.transport.NameCache;
@@ -67,6 +68,7 @@ public final class BatonCommand {
           TailCommand.class,
           EvictCommand.class,
           ShutdownCommand.class,
+          UpgradeCommand.class,
           ArchiveCommand.class,
           CredentialsCommand.class,
           AuthorizeFoundingCommand.class,

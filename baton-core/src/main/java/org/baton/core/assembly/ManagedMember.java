@@ -12,6 +12,7 @@ import org.baton.core.latency.Stage;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.send.PipelinedSender;
+import org.baton.core.state.UpgradeStatus;
 
 /**
  * A member with the operations that the admin protocol, the local socket and the monitor need.
@@ -67,4 +68,15 @@ public interface ManagedMember extends Member {
    * @return the reason for a refusal, or empty
    */
   CompletableFuture<Optional<String>> requestEviction(long memberId, String reason);
+
+  /** Returns the feature level and the releases in the last durable state. */
+  UpgradeStatus getUpgradeStatus();
+
+  /**
+   * Asks the group once to raise its feature level. Repeat the request until {@link
+   * #getUpgradeStatus} has {@code level}.
+   *
+   * @return the reason for a refusal, or empty
+   */
+  CompletableFuture<Optional<String>> requestLevel(int level, String requester);
 }

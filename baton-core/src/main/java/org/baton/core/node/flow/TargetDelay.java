@@ -1,0 +1,136 @@
+package org.baton.core.node.flow;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import org.baton.core.credit.Window;
+import org.baton.core.state.Command.Credit;
+import org.baton.core.timing.TimingConfig;
+
+/**
+ * The time from a send to its release that the window allows. Goodput collapses if it is shorter
+ * than that <b>cycle</b> without a queue, and the queue grows without bound if it includes the
+ * queue's own delay.
+ *
+ * <p>By Little's law, the cycle is the outstanding cost divided by the rate of releases, so it
+ * omits no step of the loop. A filled window is halved for a <b>probe</b>: the part of the cycle
+ * that halves with it is a queue. See journal/decisions/flow-control.md.
+ */
+final class TargetDelay {
+  private static final int HEADROOM_FACTOR = 3;
+
+  /** The queue may take up to five sixths of the cycle, if that still raises the rate. */
+  private static final int MAX_BASE_DIVISOR = 6;
+
+  private static final int DELAYS_BEFORE_FIRST_PROBE = 3;
+  private static final int DELAYS_BETWEEN_PROBES = 8;
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(400);
+  private static final long MAX_NANOS = TimingConfig.DEFAULT.removalDeadlineNanos();
+
+  /** Near the capacity, a queue grows while the window is not filled. */
+  private static final long MAX_UNPROBED_NANOS = 4 * Window.MIN_DELAY_NANOS;
+
+  private long delayNanos = Window.MIN_DELAY_NANOS;
+  private long lastEstimateNanos = delayNanos;
+  private int delaysBeforeProbe = DELAYS_BEFORE_FIRST_PROBE;
+
+  // The current measurement.
+  private long startWindow;
+  private long measuredNanos;
+  private long filledNanos;
+  private double outstandingCostNanos;
+  private long releasedCost;
+
+  /** The window during a probe, or 0. */
+  private long probeWindow;
+
+  private long cycleBeforeProbeNanos;
+
+  /** What was sent before the probe, and is not released yet. */
+  private long earlierCost;
+
+  /** Takes the interval since the last credit, in which the pace has passed {@code passedCost}. */
+  void recordInterval(long nanos, long demand, long passedCost, Credit.Load load, long window) {
+    if (isProbing() ? demand < probeWindow : load == Credit.Load.LIGHT) {
+      restartMeasurement(window);
+    } else if (earlierCost > 0) {
+      earlierCost -= passedCost;
+    } else if (demand > window && 2 * window > 3 * startWindow) {
+      // A window that grows needs no longer target delay.
+      restartMeasurement(window);
+    } else {
+      measuredNanos += nanos;
+      filledNanos += demand > window ? nanos : 0;
+      outstandingCostNanos += (double) Math.min(demand, getOpenCost(window)) * nanos;
+      releasedCost += passedCost;
+      if (passedCost > 0) {
+        evaluateMeasurement(window);
+      }
+    }
+  }
+
+  /** Returns the part of {@code window} that senders may use. */
+  long getOpenCost(long window) {
+    return isProbing() ? Math.min(probeWindow, window) : window;
+  }
+
+  boolean isProbing() {
+    return probeWindow > 0;
+  }
+
+  /** Continues from another leader's credit. */
+  void followCredit(Credit credit) {
+    delayNanos = credit.targetDelayNanos();
+    lastEstimateNanos = delayNanos;
+    restartMeasurement(credit.window());
+  }
+
+  long getNanos() {
+    return delayNanos;
+  }
+
+  private void evaluateMeasurement(long window) {
+    long cycleNanos = (long) Math.min(outstandingCostNanos / releasedCost, (double) MAX_NANOS);
+    if (isProbing()) {
+      if (releasedCost >= 2 * probeWindow) {
+        long baseNanos = 2 * cycleNanos - cycleBeforeProbeNanos;
+        long estimateNanos = Math.min(MAX_BASE_DIVISOR * baseNanos, HEADROOM_FACTOR * cycleNanos);
+        // The halved window has shown that a little more than itself suffices.
+        applyEstimate(Math.clamp(estimateNanos, delayNanos * 2 / 3, MAX_NANOS), window);
+      }
+    } else if (2 * filledNanos <= measuredNanos) {
+      if (measuredNanos >= PERIOD_NANOS) {
+        long maxNanos = Math.max(delayNanos, MAX_UNPROBED_NANOS);
+        applyEstimate(Math.min(HEADROOM_FACTOR * cycleNanos, maxNanos), window);
+      }
+    } else if (measuredNanos >= delaysBeforeProbe * delayNanos && releasedCost >= window) {
+      restartMeasurement(window);
+      cycleBeforeProbeNanos = cycleNanos;
+      probeWindow = Math.ceilDiv(window, 2);
+      // The senders learn of the probe up to one cycle later.
+      earlierCost = window + probeWindow / 2;
+    }
+  }
+
+  /** One stall can lengthen one estimate, so a rise takes two unless it is obvious. */
+  private void applyEstimate(long estimateNanos, long window) {
+    boolean isObvious = isProbing() && estimateNanos > 2 * delayNanos;
+    long maxNanos = Math.max(lastEstimateNanos, isObvious ? 2 * cycleBeforeProbeNanos : delayNanos);
+    long nanos = Math.max(Math.min(estimateNanos, maxNanos), Window.MIN_DELAY_NANOS);
+    boolean isSettled = 4 * nanos > 3 * delayNanos && estimateNanos <= nanos;
+    delaysBeforeProbe =
+        isProbing() && isSettled ? DELAYS_BETWEEN_PROBES : DELAYS_BEFORE_FIRST_PROBE;
+    delayNanos = nanos;
+    lastEstimateNanos = estimateNanos;
+    restartMeasurement(window);
+  }
+
+  private void restartMeasurement(long window) {
+    startWindow = window;
+    measuredNanos = 0;
+    filledNanos = 0;
+    outstandingCostNanos = 0;
+    releasedCost = 0;
+    probeWindow = 0;
+    earlierCost = 0;
+  }
+}
