@@ -87,7 +87,10 @@ final class ProtocolLoop implements Executor {
 
   private void pollNetwork(StackMember member, long delayNanos) {
     try {
-      awaitEvent(delayNanos);
+      long startNanos = System.nanoTime();
+      network.flush();
+      codecs.runDeferredTasks();
+      awaitEvent(delayNanos - (System.nanoTime() - startNanos));
     } catch (Throwable failure) {
       member.fail(failure);
     }

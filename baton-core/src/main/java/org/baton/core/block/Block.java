@@ -287,9 +287,14 @@ public final class Block {
 
   /** Returns a copy under {@code newId}, with the same compression. */
   public Block copyWithId(BlockId newId, ByteBufAllocator allocator) {
-    ByteBuf copy = writeHeader(newId, getRunCount(), getByteCount() - HEADER_BYTES, allocator);
-    copyRange(HEADER_BYTES, getByteCount(), copy);
-    return seal(copy.setInt(COMPRESSION_OFFSET, compression.ordinal()));
+    ByteBuf copy = allocator.buffer(getByteCount(), getByteCount());
+    copyRange(0, getByteCount(), copy);
+    return seal(copy, newId);
+  }
+
+  /** Passes the bytes of a result of {@link #wrap} on to a block with {@code newId}. */
+  public Block replaceId(BlockId newId) {
+    return seal(bytes, newId);
   }
 
   /** Returns the uncompressed messages in a new buffer. */
@@ -406,6 +411,10 @@ public final class Block {
     ByteBuf bytes = allocator.buffer(HEADER_BYTES + contentBytes, HEADER_BYTES + contentBytes);
     bytes.writeInt(0).writeInt(Compression.NONE.ordinal());
     return bytes.writeLong(id.writerId()).writeLong(id.sequence()).writeInt(runCount);
+  }
+
+  private static Block seal(ByteBuf bytes, BlockId id) {
+    return seal(bytes.setLong(WRITER_OFFSET, id.writerId()).setLong(SEQUENCE_OFFSET, id.sequence()));
   }
 
   private static Block seal(ByteBuf bytes) {

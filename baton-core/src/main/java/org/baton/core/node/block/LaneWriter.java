@@ -164,11 +164,15 @@ final class LaneWriter {
 
   /** Runs on a worker. */
   private PackedBlock packRuns(BlockId id, List<Block> runs) {
+    Block first = runs.getFirst();
+    if (runs.size() == 1 && first.getId().writerId() == selfId && !first.isCompressed()) {
+      return compression.packBlock(first.replaceId(id));
+    }
     try {
-      if (!runs.getFirst().isCompressed()) {
+      if (!first.isCompressed()) {
         return compression.packBlock(Block.merge(id, runs, allocator));
       }
-      Block block = runs.getFirst().copyWithId(id, allocator);
+      Block block = first.copyWithId(id, allocator);
       return new PackedBlock(block, block.decompress(allocator));
     } finally {
       runs.forEach(Block::release);
