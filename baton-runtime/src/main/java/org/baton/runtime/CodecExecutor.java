@@ -13,7 +13,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The threads that compress and decompress for the protocol thread. A hypervisor can delay their
- * wake-up by milliseconds, so an idle protocol thread takes back a task that has not started. It also runs the smaller tasks, but after its turn, so that no frame waits for them. See
+ * wake-up by milliseconds, so an idle protocol thread takes back a task that has not started. It
+ * also runs the smaller tasks, but after its turn, so that no frame waits for them. See
  * journal/decisions/codec-workers.md.
  */
 final class CodecExecutor implements Executor {

@@ -414,7 +414,8 @@ public final class Block {
   }
 
   private static Block seal(ByteBuf bytes, BlockId id) {
-    return seal(bytes.setLong(WRITER_OFFSET, id.writerId()).setLong(SEQUENCE_OFFSET, id.sequence()));
+    return seal(
+        bytes.setLong(WRITER_OFFSET, id.writerId()).setLong(SEQUENCE_OFFSET, id.sequence()));
   }
 
   private static Block seal(ByteBuf bytes) {

@@ -93,8 +93,9 @@ public interface Platform {
 
   /**
    * Returns the executor for a task that compresses, decompresses or copies {@code byteCount}
-   * bytes, and never blocks. It runs the task on a worker, in any order. If the hand-off
-   * would cost more, the protocol thread runs it, at once or after its turn. It keeps running tasks after {@link #shutDown}.
+   * bytes, and never blocks. It runs the task on a worker, in any order. If the hand-off would cost
+   * more, the protocol thread runs it, at once or after its turn. It keeps running tasks after
+   * {@link #shutDown}.
    */
   default Executor getCodecExecutor(int byteCount) {
     return Runnable::run;
