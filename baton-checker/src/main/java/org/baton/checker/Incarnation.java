@@ -1,6 +1,5 @@
 package org.baton.checker;
 
-import org.baton.checker.history.DeliveryTimes;
 import static org.baton.checker.TimeSpan.NEVER;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.baton.api.Termination;
+import org.baton.checker.history.DeliveryTimes;
 import org.baton.checker.history.History;
 import org.baton.checker.history.HistoryEvent;
 import org.baton.checker.history.HistoryEvent.Restarted;

@@ -1,6 +1,5 @@
 package org.baton.checker;
 
-import org.baton.checker.history.DeliveryTimes;
 import static org.baton.checker.TimeSpan.MILLISECOND;
 import static org.baton.checker.TimeSpan.NEVER;
 import static org.baton.checker.TimeSpan.SECOND;
@@ -8,6 +7,7 @@ import static org.baton.checker.TimeSpan.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.baton.checker.history.DeliveryTimes;
 import org.baton.checker.history.HistoryEvent;
 
 /** Checks that every survivor removes a crashed member in time, and that no short pause evicts. */

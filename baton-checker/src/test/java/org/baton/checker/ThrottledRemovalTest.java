@@ -1,17 +1,17 @@
 package org.baton.checker;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.baton.api.View;
 import org.baton.checker.fixture.ScriptedGroup;
 import org.baton.checker.fixture.ScriptedMember;
 import org.baton.checker.history.MemoryHistorySink;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Member 4 crashes, the others remove it after 2 s, and member 3 learns that 5 s later. */
 class ThrottledRemovalTest {
@@ -25,31 +25,39 @@ class ThrottledRemovalTest {
   })
   void deadlineIsExtendedByTheDeliveryLagOfAThrottledMember(
       Fault.Kind kind, long lagMillis, boolean expectedToPass) {
-    assertRemovalResult(lagMillis, expectedToPass, group -> {
-      group.logFault(kind, 3);
-      return List.of();
-    });
+    assertRemovalResult(
+        lagMillis,
+        expectedToPass,
+        group -> {
+          group.logFault(kind, 3);
+          return List.of();
+        });
   }
 
   /** The application was slow until 3 s before the crash. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void earlierSlowApplicationExtendsTheDeadlineOnlyUntilItHasCaughtUp(boolean hasBacklog) {
-    assertRemovalResult(4000, hasBacklog, group -> {
-      group.logFault(Fault.Kind.SLOW_CONSUMER, 3);
-      group.active.removeIf(it -> hasBacklog && it.equals(group.get(3)));
-      List<ScriptedGroup.Sent> messages = List.of(group.send(group.get(0), 0));
-      group.deliverAndAccept(messages);
-      group.advance(3000);
-      group.logFault(Fault.Kind.SLOW_CONSUMER_END, 3);
-      group.advance(3000);
-      return hasBacklog ? messages : List.of();
-    });
+    assertRemovalResult(
+        4000,
+        hasBacklog,
+        group -> {
+          group.logFault(Fault.Kind.SLOW_CONSUMER, 3);
+          group.active.removeIf(it -> hasBacklog && it.equals(group.get(3)));
+          List<ScriptedGroup.Sent> messages = List.of(group.send(group.get(0), 0));
+          group.deliverAndAccept(messages);
+          group.advance(3000);
+          group.logFault(Fault.Kind.SLOW_CONSUMER_END, 3);
+          group.advance(3000);
+          return hasBacklog ? messages : List.of();
+        });
   }
 
   /** {@code fault} precedes the crash, and returns what member 3 has yet to deliver. */
   private static void assertRemovalResult(
-      long lagMillis, boolean expectedToPass, Function<ScriptedGroup, List<ScriptedGroup.Sent>> fault) {
+      long lagMillis,
+      boolean expectedToPass,
+      Function<ScriptedGroup, List<ScriptedGroup.Sent>> fault) {
     List<MemoryHistorySink> sinks = new ArrayList<>();
     var group =
         new ScriptedGroup(

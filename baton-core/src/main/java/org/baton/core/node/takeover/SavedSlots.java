@@ -1,7 +1,7 @@
 package org.baton.core.node.takeover;
 
-import java.util.Comparator;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.memory.Reserve;
@@ -69,14 +69,15 @@ final class SavedSlots {
       return;
     }
     Comparator<Entry> oldestFirst = Comparator.comparingLong(it -> it.position);
-    for (Entry entry : entries.stream().filter(it -> it.position < end).sorted(oldestFirst).toList()) {
-        byte[] bytes = log.getSlotBytes(entry.slotIndex);
-        long position =
-            writer.tryAppend(RecordTypes.SLOT, bytes.length, Reserve.NONE, body -> body.put(bytes));
-        if (position == NodeMemory.NO_POSITION) {
-          break;
-        }
-        entry.position = position;
+    for (Entry entry :
+        entries.stream().filter(it -> it.position < end).sorted(oldestFirst).toList()) {
+      byte[] bytes = log.getSlotBytes(entry.slotIndex);
+      long position =
+          writer.tryAppend(RecordTypes.SLOT, bytes.length, Reserve.NONE, body -> body.put(bytes));
+      if (position == NodeMemory.NO_POSITION) {
+        break;
+      }
+      entry.position = position;
     }
     updateMinPosition();
   }
