@@ -39,8 +39,8 @@ final class WarmUpGroup implements AutoCloseable {
   /** Three delegates and two followers, one of which takes over when the founder leaves. */
   private static final List<String> HOSTS = List.of("a", "b", "c", "a", "b");
 
-  /** Enough to compile the methods that run for each message, block or frame. */
-  private static final int ROUND_COUNT = 48;
+  /** In each swap, and after the takeover. Compiles what runs for each message, block or frame. */
+  private static final int ROUND_COUNT = 11;
 
   /** Every process of a host may warm up at the same time, with two logs each. */
   private static final long LOG_BYTES = 24 << 20;
@@ -94,7 +94,9 @@ final class WarmUpGroup implements AutoCloseable {
     for (String host : HOSTS) {
       startMember(host);
     }
-    await(startSwap(WarmUpJar.createSwapRequest()));
+    Future<SwapRecord> jarSwap = startSwap(WarmUpJar.createSwapRequest());
+    sendRounds();
+    await(jarSwap);
     for (int swapIndex = 0; swapIndex < SWAP_COUNT; swapIndex++) {
       Future<SwapRecord> swap = startSwap(createSwapRequest(swapIndex));
       sendRounds();
@@ -180,7 +182,7 @@ final class WarmUpGroup implements AutoCloseable {
   }
 
   private void sendRounds() throws InterruptedException {
-    for (int round = 0; round < ROUND_COUNT / (SWAP_COUNT + 1); round++) {
+    for (int round = 0; round < ROUND_COUNT; round++) {
       List<Future<SendResult>> results = new ArrayList<>();
       for (Member member : members) {
         for (int count = 8 * round * round; count > 0; count--) {

@@ -1,5 +1,11 @@
 package org.baton.runtime;
 
+import org.baton.api.ModuleSpec;
+import org.baton.api.ModuleKind;
+import java.util.ServiceLoader;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -21,17 +27,30 @@ import org.baton.protocols.BuiltInFactory;
 import org.baton.protocols.detector.HeartbeatDetector;
 import org.baton.spi.ModuleFactory;
 
-/** A jar with a copy of a built-in module, which a warm-up transfers and loads like any other. */
+/** A jar with a copy of the built-in modules, which a warm-up transfers and loads like any other. */
 final class WarmUpJar {
   private static final String BUILT_IN_PREFIX =
       BuiltInFactory.class.getPackageName().replace('.', '/');
 
   private WarmUpJar() {}
 
-  /** Returns the unsigned request that installs the jar's module. */
+  /** Returns the unsigned request that installs the jar's first module of each kind. */
   static SwapRequest createSwapRequest() throws IOException {
-    ModuleFactory factory = new HeartbeatDetector.Factory();
-    String factoryName = factory.getClass().getName();
+    List<ModuleFactory> factories =
+        ServiceLoader.load(ModuleFactory.class, BuiltInFactory.class.getClassLoader()).stream()
+            .filter(provider -> BuiltInFactory.class.isAssignableFrom(provider.type()))
+            .map(ServiceLoader.Provider::get)
+            .toList();
+    Artifact jar = buildJar(factories.stream().map(it -> it.getClass().getName()).toList());
+    Map<ModuleKind, ModuleSpec> modules = new EnumMap<>(ModuleKind.class);
+    for (ModuleFactory factory : factories) {
+      ModuleDescription module = factory.describe();
+      modules.putIfAbsent(module.kind(), jar.selectModule(module.kind(), module.name()));
+    }
+    return SwapRequest.of(modules.values().toArray(ModuleSpec[]::new)).withArtifacts(jar);
+  }
+
+  private static Artifact buildJar(List<String> factoryNames) throws IOException {
     var manifest = new Manifest();
     Attributes attributes = manifest.getMainAttributes();
     attributes.put(Attributes.Name.MANIFEST_VERSION, "1.0");
@@ -39,12 +58,13 @@ final class WarmUpJar {
     var bytes = new ByteArrayOutputStream();
     try (var output = new JarOutputStream(bytes, manifest)) {
       output.putNextEntry(new JarEntry("META-INF/services/" + ModuleFactory.class.getName()));
-      output.write(factoryName.getBytes(UTF_8));
-      copyReachableClasses(factoryName.replace('.', '/'), new HashSet<>(), output);
+      output.write(String.join("\n", factoryNames).getBytes(UTF_8));
+      Set<String> copiedNames = new HashSet<>();
+      for (String factoryName : factoryNames) {
+        copyReachableClasses(factoryName.replace('.', '/'), copiedNames, output);
+      }
     }
-    var jar = new Artifact(bytes.toByteArray());
-    ModuleDescription module = factory.describe();
-    return SwapRequest.of(jar.selectModule(module.kind(), module.name())).withArtifacts(jar);
+    return new Artifact(bytes.toByteArray());
   }
 
   private static void copyReachableClasses(
