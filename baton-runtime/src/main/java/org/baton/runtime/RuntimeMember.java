@@ -39,6 +39,7 @@ import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.send.PipelinedSender;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
+import org.baton.core.state.UpgradeStatus;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.admin.AdminServer;
 import org.baton.runtime.disk.FileDisk;
@@ -269,6 +270,16 @@ final class RuntimeMember implements ManagedMember {
   @Override
   public long getRefusalCount(Refusal reason) {
     return member.getRefusalCount(reason);
+  }
+
+  @Override
+  public UpgradeStatus getUpgradeStatus() {
+    return member.getUpgradeStatus();
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> requestLevel(int level, String requester) {
+    return member.requestLevel(level, requester);
   }
 
   @Override

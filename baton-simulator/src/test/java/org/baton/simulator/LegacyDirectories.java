@@ -108,7 +108,8 @@ final class LegacyDirectories {
                 record.promise(),
                 view,
                 forcedRestart,
-                hasUnverifiedFiles)));
+                hasUnverifiedFiles,
+                0)));
   }
 
   private static ViewRecord convertRecord(ViewRecord record, boolean namesViewGenerations) {

@@ -73,11 +73,15 @@ public sealed interface Command {
       /** The demand exceeds the window. */
       SATURATED,
       /** The pace does not advance. */
-      STALLED
+      STALLED;
+
+      public boolean isThrottled() {
+        return this == SATURATED || this == STALLED;
+      }
     }
 
     public boolean isThrottled() {
-      return load == Load.SATURATED || load == Load.STALLED;
+      return load.isThrottled();
     }
 
     /** Tells whether senders have been throttled for long enough to show the group's capacity. */
@@ -183,6 +187,9 @@ public sealed interface Command {
 
   /** The only voter of {@code revision} leaves. See {@link Durability#isSealed}. */
   record SealView(long revision) implements Command {}
+
+  /** Ends {@code epoch} and starts the next at {@code level}, if every member supports that. */
+  record RaiseLevel(long epoch, int level, String requester) implements Command {}
 
   /** Starts {@link ShutdownPhase#DRAINING}. */
   record Drain() implements Command {}

@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.ThreadFactory;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.platform.Release;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
 
@@ -55,8 +56,8 @@ public final class NodeDirectory implements AutoCloseable {
   }
 
   /**
-   * Returns a {@link org.baton.api.Peer#sharedMemoryId}. It is equal for the members of one group,
-   * host and user that see the same directory and the same monotonic clock.
+   * Returns a {@link org.baton.api.Peer#sharedMemoryId}. It is equal for the members of one
+   * release, group, host and user that see the same directory and the same monotonic clock.
    */
   public static long computeSharedMemoryId(Path directory, String group, String host) {
     try {
@@ -72,6 +73,7 @@ public final class NodeDirectory implements AutoCloseable {
       List<Object> identity =
           List.of(
               FORMAT_VERSION,
+              Release.CURRENT,
               group,
               host,
               NodeFile.getUserId(),

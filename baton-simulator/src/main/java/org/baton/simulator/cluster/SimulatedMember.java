@@ -35,6 +35,7 @@ import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.DurableView;
+import org.baton.core.state.UpgradeStatus;
 import org.baton.core.storage.record.MemberRecord;
 import org.baton.simulator.platform.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,7 @@ public final class SimulatedMember {
             cluster.getWorld(),
             nodeIndex,
             self,
+            cluster.getRelease(nodeIndex),
             cluster.getCatalog(),
             cluster.findDisk(nodeIndex).orElse(null));
     recorder = new HistoryRecorder(nodeIndex, sink, cluster.getWorld()::getNanos);
@@ -155,6 +157,15 @@ public final class SimulatedMember {
   /** Acts as an operator. Only the leader executes the request. */
   public CompletableFuture<Optional<String>> requestEviction(SimulatedMember target) {
     return member.requestEviction(target.getSelf().id(), "an operator evicted it");
+  }
+
+  public UpgradeStatus getUpgradeStatus() {
+    return member.getUpgradeStatus();
+  }
+
+  /** Acts as an operator, once. Returns the reason for a refusal. */
+  public CompletableFuture<Optional<String>> requestLevel(int level) {
+    return member.requestLevel(level, "operator");
   }
 
   public CompletableFuture<Long> shutDownGroup() {
@@ -331,7 +342,8 @@ public final class SimulatedMember {
 
     @Override
     public void onTerminated(Termination termination) {
-      if (SimulatedApplication.isUnexpectedFailure(termination)) {
+      if (SimulatedApplication.isUnexpectedFailure(termination)
+          && !cluster.isFailureExpected(termination)) {
         cluster.reportViolation(
             "member_failed", SimulatedMember.this + ": " + termination.detail());
       }

@@ -29,6 +29,7 @@ import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
 import org.baton.core.platform.Platform;
+import org.baton.core.platform.Release;
 import org.baton.core.stack.AbandonedThreadError;
 import org.baton.core.stack.HandlerTimeBudget;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ public final class SimulatedProcess implements Platform, Network {
   private static final long MAX_BULK_BYTES_PER_TURN = 256 << 10;
 
   /** As in the runtime. */
-  private static final int MIN_OFFLOADED_BYTES = 8 << 10;
+  private static final int MIN_OFFLOADED_BYTES = 32 << 10;
 
   private static final long NEVER = Long.MAX_VALUE;
   private static final byte[] NO_BODY = {};
@@ -56,6 +57,7 @@ public final class SimulatedProcess implements Platform, Network {
   private final RandomGenerator protocolRandom;
   private final int nodeIndex;
   private final Peer self;
+  private final Release release;
   private final String name;
   private ModuleLoader loader;
   private final @Nullable NodeDisk disk;
@@ -97,7 +99,13 @@ public final class SimulatedProcess implements Platform, Network {
 
   /** {@code disk} is null for a memory-only member. */
   public SimulatedProcess(
-      World world, int nodeIndex, Peer self, ModuleLoader loader, @Nullable NodeDisk disk) {
+      World world,
+      int nodeIndex,
+      Peer self,
+      Release release,
+      ModuleLoader loader,
+      @Nullable NodeDisk disk) {
+    this.release = release;
     this.disk = disk;
     this.world = world;
     this.events = world.getEvents();
@@ -434,6 +442,11 @@ public final class SimulatedProcess implements Platform, Network {
   public long getEpochMicros() {
     return NANOSECONDS.toMicros(nanoTime() - clockOriginNanos)
         + Math.floorMod(clockOriginNanos, 100);
+  }
+
+  @Override
+  public Release getRelease() {
+    return release;
   }
 
   @Override
