@@ -1,5 +1,6 @@
 package org.baton.runtime;
 
+import java.util.regex.Pattern;
 import org.baton.api.ModuleSpec;
 import org.baton.api.ModuleKind;
 import java.util.ServiceLoader;
@@ -29,8 +30,8 @@ import org.baton.spi.ModuleFactory;
 
 /** A jar with a copy of the built-in modules, which a warm-up transfers and loads like any other. */
 final class WarmUpJar {
-  private static final String BUILT_IN_PREFIX =
-      BuiltInFactory.class.getPackageName().replace('.', '/');
+  /** The internal names of the classes that a jar does not share with its member. */
+  private static final Pattern COPIED_CLASS = Pattern.compile("org/baton/(?!api/|spi/).*");
 
   private WarmUpJar() {}
 
@@ -69,7 +70,7 @@ final class WarmUpJar {
 
   private static void copyReachableClasses(
       String internalName, Set<String> copiedNames, JarOutputStream output) throws IOException {
-    if (!internalName.startsWith(BUILT_IN_PREFIX) || !copiedNames.add(internalName)) {
+    if (!COPIED_CLASS.matcher(internalName).matches() || !copiedNames.add(internalName)) {
       return;
     }
     String path = internalName + ".class";

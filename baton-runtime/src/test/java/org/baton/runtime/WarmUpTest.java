@@ -1,5 +1,11 @@
 package org.baton.runtime;
 
+import org.baton.spi.ModuleFactory;
+import org.baton.protocols.BuiltInFactory;
+import org.baton.runtime.loader.JarModuleLoader;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,6 +49,18 @@ class WarmUpTest extends GroupTestBase {
       assertThat(seed.accept()).isNull();
       assertThat(directory).isEmptyDirectory();
     }
+  }
+
+  @Test
+  void warmUpJarHasALoadableCopyOfEveryBuiltInModule() throws Exception {
+    SwapRequest request = WarmUpJar.createSwapRequest();
+
+    assertThat(request.modules()).map(ModuleSpec::kind).containsExactly(ModuleKind.values());
+    assertThat(JarModuleLoader.loadFactories(request.artifacts().getFirst()))
+        .noneMatch(BuiltInFactory.class::isInstance)
+        .map(ModuleFactory::describe)
+        .hasSizeGreaterThanOrEqualTo(9)
+        .isSubsetOf(Baton.listModules());
   }
 
   @Test
