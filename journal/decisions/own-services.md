@@ -72,12 +72,13 @@ inherited module that failed everywhere. Scanning each jar for the removed types
 
 ## Measurements
 
-Latency was not measured. The process runs had three members in one node, on 4 CPUs that other builds shared, so their consensus had a committee of one.
+Latency was not measured. The last two runs had three members in one node, on 4 CPUs that other builds shared, so their consensus had a committee of one.
 
 | Run | Result |
 | --- | --- |
 | Simulator, 5 nodes, 20 swaps of Raft, Paxos and an interceptor under load | No missed deadline, and no new live instance of the main module |
 | Simulator, those swaps under the random faults of 40 seeds, half with the archive | No violation |
+| Three processes on three hosts, light load, five swaps with a kill during one (`ModuleProcessTest`) | All completed, and the archives have each accepted message once |
 | Processes, 10,000 messages/s, 40 swaps between Raft and Paxos | All completed. The main module kept its id, and missed no deadline |
 | Processes, 100,000 messages/s, memory-only, 20 swaps of the manual's provider | All completed, and the rate held. One takeover occurred, whose cause we did not examine |
 

@@ -70,38 +70,6 @@ class LocalClusterTest {
     assertThat(readStatus().get("departures")).isEmpty();
   }
 
-  /** Each provider comes in a jar of its own, so it shares no class with its caller. */
-  @Test
-  void consensusProvidersReplaceEachOtherUnderLoadAndACrash() throws Exception {
-    String example = ExampleJar.copyAtomicBroadcast(directory).build();
-    String paxos =
-        ExampleJar.copyAtomicBroadcast(directory)
-            .registerFactories("org.baton.consensus.PaxosConsensus$Factory")
-            .build();
-    JsonNode members =
-        run("cluster", "up", "--rate=1000", "--json").assertExitCode(0).parseJson().get("members");
-    run("swap", "--jar", example, "--module=atomic-broadcast", "--module=raft-consensus")
-        .assertExitCode(0);
-    run("swap", "--jar", paxos).assertExitCode(0);
-    run("swap", "--jar", example, "--module=proposal-batcher").assertExitCode(0);
-    assertThat(run("stack").output())
-        .containsPattern("atomic-broadcast +active +Agreement +Consensus")
-        .containsPattern("paxos-consensus +active +Consensus .*FailureDetector")
-        .containsPattern("proposal-batcher +active +Consensus");
-
-    sendSignal("KILL", members.get(1));
-    run("swap", "--jar", example, "--module=raft-consensus", "--remove=proposal-batcher")
-        .assertExitCode(0);
-    long swapIndex = readStatus().get("ordered_index").asLong();
-    awaitStatus(status -> status.get("ordered_index").asLong() > swapIndex + 1000);
-
-    assertThat(run("history", "--json").parseJson().findValuesAsString("state"))
-        .containsExactly("COMPLETED", "COMPLETED", "COMPLETED", "COMPLETED");
-    assertThat(readStatus().at("/modules/2/components").findValuesAsString("name"))
-        .containsExactly("raft-consensus");
-    assertThat(readStatus().at("/counters/module_faults").asLong()).isZero();
-  }
-
   /** The handler ignores interrupts and calls no service, so nothing can end its thread. */
   @Test
   void rollsBackAHandlerThatNeverReturnsOnAllMembers() throws Exception {

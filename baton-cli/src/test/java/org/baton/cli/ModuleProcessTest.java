@@ -105,6 +105,40 @@ final class ModuleProcessTest {
     assertArchivesMatchResults();
   }
 
+  /** Paxos comes in a jar of its own. The founder is killed during a swap. */
+  @Test
+  void consensusProvidersReplaceEachOtherUnderLoadAndACrash() throws Exception {
+    String example = ExampleJar.copyAtomicBroadcast(directory).build();
+    String paxos =
+        ExampleJar.copyAtomicBroadcast(directory)
+            .registerFactories("org.baton.consensus.PaxosConsensus$Factory")
+            .build();
+    runCommand("swap", "--jar", example, "--module=atomic-broadcast", "--module=raft-consensus");
+    runCommand("swap", "--jar", paxos);
+    runCommand("swap", "--jar", example, "--module=proposal-batcher");
+    waitForAcceptances();
+    assertThat(runCommand("stack"))
+        .containsPattern("atomic-broadcast +active +Agreement +Consensus")
+        .containsPattern("paxos-consensus +active +Consensus .*FailureDetector")
+        .containsPattern("proposal-batcher +active +Consensus");
+
+    Future<?> swap =
+        startThread(
+            () -> runCommand("swap", "--jar", example, "--module=raft-consensus", "--remove=proposal-batcher"));
+    await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(5)).until(() -> getStatus().swaps().size() == 4);
+    processes.getFirst().destroyForcibly();
+    swap.get();
+    waitForAcceptances();
+    runCommand("swap", "--jar", paxos);
+    waitForAcceptances();
+
+    assertThat(getStatus().swaps()).hasSize(5).allMatch(it -> it.state() == SwapRecord.State.COMPLETED);
+    assertThat(getStatus().modules().getLast().toString())
+        .matches("atomic-broadcast@\\w+\\+paxos-consensus@\\w+");
+    stopTraffic();
+    assertArchivesMatchResults();
+  }
+
   /** The fault can end all members, so the test kills the rest and restarts the group. */
   @ParameterizedTest
   @CsvSource({
@@ -246,6 +280,13 @@ final class ModuleProcessTest {
   private void assertOutcome(SwapRequest request, SwapRecord.State expectedState) throws Exception {
     SwapRecord swap = createClient().swap(request, TIMEOUT, _ -> {});
     assertThat(swap.state()).as(swap.reason()).isEqualTo(expectedState);
+  }
+
+  /** Returns the output of a successful command to the last member. */
+  private String runCommand(String... arguments) {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.addAll(List.of("--address=" + addresses.getLast(), "--group=orders", "--disable-security"));
+    return CommandResult.execute(command).assertExitCode(0).output();
   }
 
   private static SwapRequest createRequest(ModuleKind kind, Artifact jar) {
