@@ -124,15 +124,26 @@ final class ModuleProcessTest {
 
     Future<?> swap =
         startThread(
-            () -> runCommand("swap", "--jar", example, "--module=raft-consensus", "--remove=proposal-batcher"));
-    await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(5)).until(() -> getStatus().swaps().size() == 4);
+            () ->
+                runCommand(
+                    "swap",
+                    "--jar",
+                    example,
+                    "--module=raft-consensus",
+                    "--remove=proposal-batcher"));
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(5))
+        .until(() -> getStatus().swaps().size() == 4);
     processes.getFirst().destroyForcibly();
     swap.get();
     waitForAcceptances();
     runCommand("swap", "--jar", paxos);
     waitForAcceptances();
 
-    assertThat(getStatus().swaps()).hasSize(5).allMatch(it -> it.state() == SwapRecord.State.COMPLETED);
+    assertThat(getStatus().swaps())
+        .hasSize(5)
+        .allMatch(it -> it.state() == SwapRecord.State.COMPLETED);
     assertThat(getStatus().modules().getLast().toString())
         .matches("atomic-broadcast@\\w+\\+paxos-consensus@\\w+");
     stopTraffic();
@@ -285,7 +296,8 @@ final class ModuleProcessTest {
   /** Returns the output of a successful command to the last member. */
   private String runCommand(String... arguments) {
     List<String> command = new ArrayList<>(List.of(arguments));
-    command.addAll(List.of("--address=" + addresses.getLast(), "--group=orders", "--disable-security"));
+    command.addAll(
+        List.of("--address=" + addresses.getLast(), "--group=orders", "--disable-security"));
     return CommandResult.execute(command).assertExitCode(0).output();
   }
 
