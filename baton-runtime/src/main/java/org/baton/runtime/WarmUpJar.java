@@ -1,12 +1,5 @@
 package org.baton.runtime;
 
-import java.util.regex.Pattern;
-import org.baton.api.ModuleSpec;
-import org.baton.api.ModuleKind;
-import java.util.ServiceLoader;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -15,20 +8,28 @@ import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import java.util.regex.Pattern;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 import org.baton.protocols.BuiltInFactory;
-import org.baton.protocols.detector.HeartbeatDetector;
 import org.baton.spi.ModuleFactory;
 
-/** A jar with a copy of the built-in modules, which a warm-up transfers and loads like any other. */
+/**
+ * A jar with a copy of the built-in modules, which a warm-up transfers and loads like any other.
+ */
 final class WarmUpJar {
   /** The internal names of the classes that a jar does not share with its member. */
   private static final Pattern COPIED_CLASS = Pattern.compile("org/baton/(?!api/|spi/).*");

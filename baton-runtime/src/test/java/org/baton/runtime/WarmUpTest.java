@@ -1,11 +1,5 @@
 package org.baton.runtime;
 
-import org.baton.spi.ModuleFactory;
-import org.baton.protocols.BuiltInFactory;
-import org.baton.runtime.loader.JarModuleLoader;
-import org.baton.api.ModuleKind;
-import org.baton.api.ModuleSpec;
-import org.baton.api.SwapRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +16,12 @@ import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.MemberConfig;
 import org.baton.api.Message;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRequest;
+import org.baton.protocols.BuiltInFactory;
+import org.baton.runtime.loader.JarModuleLoader;
+import org.baton.spi.ModuleFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
