@@ -1,6 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.slot.StateHashes;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +40,7 @@ import org.baton.core.service.NodeRequest;
 import org.baton.core.service.SendPort;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.EpochStart;
+import org.baton.core.slot.StateHashes;
 import org.baton.core.stack.HandlerGuard;
 import org.baton.core.stack.ModuleBindings;
 import org.baton.core.stack.ServiceStack;
@@ -112,8 +112,10 @@ public final class NodeStack {
         stack.install(
             FixedModule.BLOCK_STORE, context -> new BlockStoreModule(context, local, true));
     StateHashes hashes = new StateHashes();
-    replicatedLog = stack.install(FixedModule.LOG, context -> new ReplicatedLog(context, local, hashes));
-    delivery = stack.install(FixedModule.DELIVERY, context -> new DeliveryModule(context, local, hashes));
+    replicatedLog =
+        stack.install(FixedModule.LOG, context -> new ReplicatedLog(context, local, hashes));
+    delivery =
+        stack.install(FixedModule.DELIVERY, context -> new DeliveryModule(context, local, hashes));
     outbox =
         stack.install(
             FixedModule.OUTBOX, context -> new OutboxModule(context, local, delegate.sends()));

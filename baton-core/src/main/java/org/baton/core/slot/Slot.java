@@ -17,12 +17,13 @@ public record Slot(
     Round previousRound,
     long proposerId,
     RunSequence runs,
-    List<Command> commands, long stateAge, int stateHash) {
+    List<Command> commands,
+    long stateAge,
+    int stateHash) {
   /** Returns the last slot that the proposer had executed. */
   public long getStateSlot() {
     return index - stateAge;
   }
-
 
   public Cut getCut() {
     return runs.cut();

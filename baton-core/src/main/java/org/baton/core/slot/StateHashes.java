@@ -1,17 +1,18 @@
 package org.baton.core.slot;
 
 import static org.baton.core.system.Checksums.computeChecksum;
+
 import java.nio.ByteBuffer;
-import org.baton.spi.codec.Codec;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.baton.api.Roles;
+import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
-import org.baton.core.state.Durability;
+import org.baton.spi.codec.Codec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hashes of a node's replicated state after its recent slots. They are equal in every release
@@ -23,7 +24,8 @@ public final class StateHashes {
   private static final Codec<Membership> MEMBERSHIP_CODEC = Codec.of(Membership.class);
   private static final Codec<Durability> DURABILITY_CODEC = Codec.of(Durability.class);
   private static final Membership NO_MEMBERS =
-      new Membership(0, List.of(), List.of(), new Roles(List.of(), List.of()), List.of(), List.of());
+      new Membership(
+          0, List.of(), List.of(), new Roles(List.of(), List.of()), List.of(), List.of());
 
   private final TreeMap<Long, Integer> hashesBySlot = new TreeMap<>();
   private @Nullable GroupState state;
@@ -46,7 +48,9 @@ public final class StateHashes {
     }
     if (previous == null || !previous.durability().equals(next.durability())) {
       durabilityHash =
-          next.durability().map(it -> computeChecksum(DURABILITY_CODEC.encodeAtLevel(it, level))).orElse(0);
+          next.durability()
+              .map(it -> computeChecksum(DURABILITY_CODEC.encodeAtLevel(it, level)))
+              .orElse(0);
     }
     byte[] rest = STATE_CODEC.encodeAtLevel(next.withMembers(NO_MEMBERS, Optional.empty()), level);
     hash =

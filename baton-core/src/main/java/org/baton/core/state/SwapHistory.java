@@ -1,6 +1,5 @@
 package org.baton.core.state;
 
-import org.baton.core.platform.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.core.platform.Release;
 import org.baton.spi.codec.Codec;
 
 /**
@@ -141,6 +141,8 @@ public record SwapHistory(
 
   /** The result decides what is retained, so it must not change with a later level's fields. */
   private static int countBytes(List<Entry> entries) {
-    return entries.stream().mapToInt(entry -> ENTRY_CODEC.encodeAtLevel(entry, Release.FIRST_LEVEL).length).sum();
+    return entries.stream()
+        .mapToInt(entry -> ENTRY_CODEC.encodeAtLevel(entry, Release.FIRST_LEVEL).length)
+        .sum();
   }
 }

@@ -1,6 +1,5 @@
 package org.baton.core.state;
 
-import org.baton.spi.codec.Codec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.spi.codec.Codec;
 
 /** The effect of one slot's commands: the next state, and the swap records that it adds. */
 public record Transition(GroupState state, List<SwapRecord> swapEvents) {

@@ -1,22 +1,22 @@
 package org.baton.simulator.mutation;
 
-import org.baton.api.MemberConfig;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.concurrent.atomic.AtomicReference;
-import java.time.Duration;
-import org.baton.simulator.Scripts;
+import java.util.function.BiFunction;
+import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.SwapRequest;
 import org.baton.core.state.Features;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
+import org.baton.simulator.Scripts;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
-import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.cluster.Violation;
 
 /** Makes one node execute a command wrongly. It runs inside a {@link MutatedStack}. */
 public final class DivergenceScript implements BiFunction<Long, String, List<String>> {
@@ -51,11 +51,18 @@ public final class DivergenceScript implements BiFunction<Long, String, List<Str
     boolean changesView = !next.voters().equals(before.membership().voters());
     return switch (target.fault()) {
       case FORGOTTEN_RELEASES ->
-          new GroupState(next, after.deployment(), after.durability(), after.shutdown(), Features.UNRECORDED);
+          new GroupState(
+              next, after.deployment(), after.durability(), after.shutdown(), Features.UNRECORDED);
       case REVERSED_VIEW ->
           changesView
               ? after.withMembers(
-                  new Membership(next.epoch(), next.voters().reversed(), next.learners(), next.roles(), next.departures(), next.nodes()),
+                  new Membership(
+                      next.epoch(),
+                      next.voters().reversed(),
+                      next.learners(),
+                      next.roles(),
+                      next.departures(),
+                      next.nodes()),
                   after.durability())
               : after;
       case MISSED_VIEW -> changesView ? before : after;
@@ -68,15 +75,21 @@ public final class DivergenceScript implements BiFunction<Long, String, List<Str
     String[] words = argument.split(" ", -1);
     TARGET.set(null);
     ClusterSettings settings =
-        ClusterSettings.of(10).withHostCount(5).withArchive(new ClusterSettings.Archive(3, 1 << 20));
-    return new Simulation(seed, settings, Boolean.getBoolean("baton.trace") ? System.out::println : null)
-        .run(Scripts.addLoad(cluster -> runScript(cluster, Fault.valueOf(words[0]), Integer.parseInt(words[1]))))
-        .violations()
-        .stream()
-        .map(Violation::toString)
-        // The checker reports every member that has failed.
-        .filter(it -> !it.contains(CAUSE) && !it.contains("did not terminate with EVICTED"))
-        .toList();
+        ClusterSettings.of(10)
+            .withHostCount(5)
+            .withArchive(new ClusterSettings.Archive(3, 1 << 20));
+    return new Simulation(
+            seed, settings, Boolean.getBoolean("baton.trace") ? System.out::println : null)
+            .run(
+                Scripts.addLoad(
+                    cluster ->
+                        runScript(cluster, Fault.valueOf(words[0]), Integer.parseInt(words[1]))))
+            .violations()
+            .stream()
+            .map(Violation::toString)
+            // The checker reports every member that has failed.
+            .filter(it -> !it.contains(CAUSE) && !it.contains("did not terminate with EVICTED"))
+            .toList();
   }
 
   private static void runScript(Cluster cluster, Fault fault, int rank) {
@@ -85,20 +98,37 @@ public final class DivergenceScript implements BiFunction<Long, String, List<Str
     cluster.forbidEvictions();
     Peer faulty = cluster.listCoordinators().get(rank).getSelf();
     List<SimulatedMember> diverging =
-        cluster.listActive().stream().filter(it -> it.getSelf().host().equals(faulty.host())).toList();
+        cluster.listActive().stream()
+            .filter(it -> it.getSelf().host().equals(faulty.host()))
+            .toList();
     List<SimulatedMember> others = new ArrayList<>(cluster.listActive());
     others.removeAll(diverging);
     TARGET.set(new Target(faulty.host(), fault));
     if (fault == Fault.FORGOTTEN_RELEASES) {
-      var _ = others.getFirst().swap(cluster.createSwap(SwapRequest.Mode.DRY_RUN, List.of(MemberConfig.DEFAULT_MODULES.getFirst())));
+      var _ =
+          others
+              .getFirst()
+              .swap(
+                  cluster.createSwap(
+                      SwapRequest.Mode.DRY_RUN, List.of(MemberConfig.DEFAULT_MODULES.getFirst())));
     } else {
       cluster.getFaults().leave(others.removeLast());
     }
-    Scripts.awaitCondition(cluster, "the end of the diverging members", () -> diverging.stream().noneMatch(SimulatedMember::isRunning), TIMEOUT);
-    Scripts.awaitCondition(cluster, "their removal", () -> diverging.stream().allMatch(it -> Scripts.isRemoved(cluster, it)), TIMEOUT);
+    Scripts.awaitCondition(
+        cluster,
+        "the end of the diverging members",
+        () -> diverging.stream().noneMatch(SimulatedMember::isRunning),
+        TIMEOUT);
+    Scripts.awaitCondition(
+        cluster,
+        "their removal",
+        () -> diverging.stream().allMatch(it -> Scripts.isRemoved(cluster, it)),
+        TIMEOUT);
     if (!cluster.listActive().equals(others)
-        || !diverging.stream().allMatch(it -> it.getApplication().getTermination().detail().startsWith(CAUSE))) {
-      cluster.reportViolation("divergence", "expected only " + diverging + " to fail, with the cause");
+        || !diverging.stream()
+            .allMatch(it -> it.getApplication().getTermination().detail().startsWith(CAUSE))) {
+      cluster.reportViolation(
+          "divergence", "expected only " + diverging + " to fail, with the cause");
     }
   }
 }

@@ -1,17 +1,19 @@
 package org.baton.simulator.mutation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import java.util.List;
 
 final class DivergenceTest {
   /** Rank 0 is the leader, and rank 1 its standby. */
   @ParameterizedTest
   @EnumSource
-  void onlyTheDivergingNodeEndsAndNoInvariantBreaks(DivergenceScript.Fault fault, @TempDir Path directory) throws Exception {
+  void onlyTheDivergingNodeEndsAndNoInvariantBreaks(
+      DivergenceScript.Fault fault, @TempDir Path directory) throws Exception {
     try (MutatedStack stack = new MutatedStack(List.of(DivergenceScript.PATCH), directory)) {
       for (int rank = 0; rank < 2; rank++) {
         for (long seed = 1; seed <= 3; seed++) {

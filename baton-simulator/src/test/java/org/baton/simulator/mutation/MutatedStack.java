@@ -56,11 +56,14 @@ final class MutatedStack implements AutoCloseable {
   }
 
   MutatedStack(List<SourcePatch> patches, Path directory) throws IOException {
-    List<String> arguments = new ArrayList<>(List.of("-proc:none", "-cp", CLASS_PATH, "-d", directory.toString()));
+    List<String> arguments =
+        new ArrayList<>(List.of("-proc:none", "-cp", CLASS_PATH, "-d", directory.toString()));
     for (SourcePatch patch : patches) {
       arguments.add(patch.writeSource(directory).toString());
     }
-    int exitCode = ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments.toArray(String[]::new));
+    int exitCode =
+        ToolProvider.getSystemJavaCompiler()
+            .run(null, null, null, arguments.toArray(String[]::new));
     assertThat(exitCode).as("exit code of the compiler for %s", patches).isZero();
 
     List<URL> urls = new ArrayList<>(List.of(directory.toUri().toURL()));
@@ -87,7 +90,11 @@ final class MutatedStack implements AutoCloseable {
 
   /** Applies a new instance of the copy of {@code runnerType}. */
   @SuppressWarnings("unchecked")
-  List<String> runInCopy(Class<? extends BiFunction<Long, String, List<String>>> runnerType, long seed, String argument) throws ReflectiveOperationException {
+  List<String> runInCopy(
+      Class<? extends BiFunction<Long, String, List<String>>> runnerType,
+      long seed,
+      String argument)
+      throws ReflectiveOperationException {
     Object runner = loader.loadClass(runnerType.getName()).getConstructor().newInstance();
     return ((BiFunction<Long, String, List<String>>) runner).apply(seed, argument);
   }

@@ -1,9 +1,6 @@
 package org.baton.simulator.mutation;
 
 import java.util.List;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 
 /** A protocol bug, as a replacement of one fragment of a source file of baton-core. */
 enum PlantedBug {
@@ -148,7 +145,6 @@ enum PlantedBug {
   List<SourcePatch> listPatches() {
     return List.of(
         new SourcePatch(className, original, replacement),
-        new SourcePatch(
-            "slot/StateHashes", "hashesBySlot.put(slotIndex, hash);", "hash = 0;"));
+        new SourcePatch("slot/StateHashes", "hashesBySlot.put(slotIndex, hash);", "hash = 0;"));
   }
 }

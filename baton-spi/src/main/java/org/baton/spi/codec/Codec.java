@@ -1,9 +1,9 @@
 package org.baton.spi.codec;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.Type;
+import java.util.Optional;
 
 /**
  * Encodes a message type as bytes, with a layout derived from its declaration.

@@ -1,6 +1,7 @@
 package org.baton.spi.codec;
 
 import java.lang.reflect.AnnotatedElement;
+
 /** How the values of one type are written and read. */
 abstract class Layout {
   /** The highest {@link Since} in the type and its parts, or 0. Set before the layout is shared. */

@@ -1,8 +1,6 @@
 package org.baton.spi.codec;
 
 import java.lang.reflect.Field;
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
@@ -14,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.baton.spi.Listener;
 
 /**
@@ -122,22 +122,24 @@ final class Layouts extends ClassValue<Layout> {
 
   private static Layout deriveList(Layout element) {
     return createLayout(
-        (out, value) -> {
-          Object[] items = ((List<?>) value).toArray();
-          if (!out.includesLevel(element.getLevel())) {
-            items = Stream.of(items).filter(item -> element.isWritable(out, item)).toArray();
-          }
-          out.write(items.length);
-          for (Object item : items) {
-            element.write(out, item);
-          }
-        },
-        in -> {
-          Object[] items = new Object[in.readCount()];
-          for (int index = 0; index < items.length; index++) {
-            items[index] = element.read(in);
-          }
-          return List.of(items); }).includeLevel(element.getLevel());
+            (out, value) -> {
+              Object[] items = ((List<?>) value).toArray();
+              if (!out.includesLevel(element.getLevel())) {
+                items = Stream.of(items).filter(item -> element.isWritable(out, item)).toArray();
+              }
+              out.write(items.length);
+              for (Object item : items) {
+                element.write(out, item);
+              }
+            },
+            in -> {
+              Object[] items = new Object[in.readCount()];
+              for (int index = 0; index < items.length; index++) {
+                items[index] = element.read(in);
+              }
+              return List.of(items);
+            })
+        .includeLevel(element.getLevel());
   }
 
   private static Map<?, ?> sortEntries(Map<?, ?> map, Layout key, WireWriter out) {
@@ -155,38 +157,46 @@ final class Layouts extends ClassValue<Layout> {
   private static Layout deriveMap(Layout key, Layout mapped) {
     int level = Math.max(key.getLevel(), mapped.getLevel());
     return createLayout(
-        (out, value) -> {
-          Map<?, ?> map = (Map<?, ?>) value;
-          if (!out.includesLevel(level)) {
-            map = new LinkedHashMap<>(map);
-            map.entrySet().removeIf(it -> !key.isWritable(out, it.getKey()) || !mapped.isWritable(out, it.getValue()));
-          }
-          if (out.sortsMaps()) {
-            map = sortEntries(map, key, out);
-          }
-          out.write(map.size());
-          map.forEach(
-              (entryKey, entryValue) -> {
-                key.write(out, entryKey);
-                mapped.write(out, entryValue);
-              });
-        },
-        in -> {
-          Map<Object, Object> map = new LinkedHashMap<>();
-          for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            map.put(key.read(in), mapped.read(in));
-          }
-          return Collections.unmodifiableMap(map); }).includeLevel(level);
+            (out, value) -> {
+              Map<?, ?> map = (Map<?, ?>) value;
+              if (!out.includesLevel(level)) {
+                map = new LinkedHashMap<>(map);
+                map.entrySet()
+                    .removeIf(
+                        it ->
+                            !key.isWritable(out, it.getKey())
+                                || !mapped.isWritable(out, it.getValue()));
+              }
+              if (out.sortsMaps()) {
+                map = sortEntries(map, key, out);
+              }
+              out.write(map.size());
+              map.forEach(
+                  (entryKey, entryValue) -> {
+                    key.write(out, entryKey);
+                    mapped.write(out, entryValue);
+                  });
+            },
+            in -> {
+              Map<Object, Object> map = new LinkedHashMap<>();
+              for (int remaining = in.readCount(); remaining > 0; remaining--) {
+                map.put(key.read(in), mapped.read(in));
+              }
+              return Collections.unmodifiableMap(map);
+            })
+        .includeLevel(level);
   }
 
   private static Layout deriveOptional(Layout element) {
     return createLayout(
-        (out, value) -> {
-          Optional<?> optional = ((Optional<?>) value).filter(item -> element.isWritable(out, item));
-          out.write(optional.isPresent() ? 1 : 0);
-          optional.ifPresent(item -> element.write(out, item));
-        },
-        in -> in.readInt(0, 1) == 1 ? Optional.of(element.read(in)) : Optional.empty()).includeLevel(element.getLevel());
+            (out, value) -> {
+              Optional<?> optional =
+                  ((Optional<?>) value).filter(item -> element.isWritable(out, item));
+              out.write(optional.isPresent() ? 1 : 0);
+              optional.ifPresent(item -> element.write(out, item));
+            },
+            in -> in.readInt(0, 1) == 1 ? Optional.of(element.read(in)) : Optional.empty())
+        .includeLevel(element.getLevel());
   }
 
   /** The tag is a hash of the subtype's simple name, so adding a subtype changes no other tag. */
@@ -209,23 +219,25 @@ final class Layouts extends ClassValue<Layout> {
       maxLevel = Math.max(maxLevel, Math.max(levels[index], layouts[index].getLevel()));
     }
     return createLayout(
-        (out, value) -> {
-          int index = 0;
-          while (subtypes[index] != value.getClass()) {
-            index++;
-          }
-          out.requireLevel(levels[index]);
- out.write(tags[index]);
-          layouts[index].write(out, value);
-        },
-        in -> {
-          long tag = in.readLong();
-          for (int index = 0; index < tags.length; index++) {
-            if (tags[index] == tag) {
-              return layouts[index].read(in);
-            }
-          }
-          throw new MalformedMessageException("tag " + tag + " is no " + type.getSimpleName()); }).includeLevel(maxLevel);
+            (out, value) -> {
+              int index = 0;
+              while (subtypes[index] != value.getClass()) {
+                index++;
+              }
+              out.requireLevel(levels[index]);
+              out.write(tags[index]);
+              layouts[index].write(out, value);
+            },
+            in -> {
+              long tag = in.readLong();
+              for (int index = 0; index < tags.length; index++) {
+                if (tags[index] == tag) {
+                  return layouts[index].read(in);
+                }
+              }
+              throw new MalformedMessageException("tag " + tag + " is no " + type.getSimpleName());
+            })
+        .includeLevel(maxLevel);
   }
 
   private static Layout createLayout(

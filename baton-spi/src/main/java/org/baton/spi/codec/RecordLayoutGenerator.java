@@ -1,10 +1,9 @@
 package org.baton.spi.codec;
 
-import static java.lang.constant.ConstantDescs.CD_boolean;
-import java.lang.classfile.Label;
 import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
 import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
@@ -14,6 +13,7 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DynamicConstantDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -79,7 +79,8 @@ final class RecordLayoutGenerator {
           new Component(
               component.getType(),
               eraseTypes(lookup.unreflect(component.getAccessor())),
-              layouts.deriveComponent(component.getGenericType()), level));
+              layouts.deriveComponent(component.getGenericType()),
+              level));
       constructorType = constructorType.appendParameterTypes(component.getType());
     }
     constructor = eraseTypes(lookup.findConstructor(type, constructorType).asFixedArity());
@@ -95,7 +96,12 @@ final class RecordLayoutGenerator {
           .lookupClass()
           .asSubclass(Layout.class)
           .getDeclaredConstructor()
-          .newInstance().includeLevel(generator.components.stream().mapToInt(it -> Math.max(it.level(), it.layout().getLevel())).max().orElse(0));
+          .newInstance()
+          .includeLevel(
+              generator.components.stream()
+                  .mapToInt(it -> Math.max(it.level(), it.layout().getLevel()))
+                  .max()
+                  .orElse(0));
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("cannot access the record " + type.getName(), e);
     }

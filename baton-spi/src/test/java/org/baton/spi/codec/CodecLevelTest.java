@@ -2,11 +2,12 @@ package org.baton.spi.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import org.junit.jupiter.api.Test;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 
 /** A later release's types, restricted to the level of an earlier release's. */
 final class CodecLevelTest {
@@ -49,15 +50,18 @@ final class CodecLevelTest {
   @Test
   void bytesAtALevelEqualThoseOfItsRelease() {
     var earlier =
-        new Earlier.Drawing(List.of(new Earlier.Circle(2)), Map.of(Earlier.Color.RED, 4L), Optional.empty());
+        new Earlier.Drawing(
+            List.of(new Earlier.Circle(2)), Map.of(Earlier.Color.RED, 4L), Optional.empty());
 
-    assertThat(CODEC.encodeAtLevel(DRAWING, 1)).isEqualTo(Codec.of(Earlier.Drawing.class).encode(earlier));
+    assertThat(CODEC.encodeAtLevel(DRAWING, 1))
+        .isEqualTo(Codec.of(Earlier.Drawing.class).encode(earlier));
   }
 
   @Test
   void restrictionKeepsThePartsUpToTheLevel() {
     assertThat(CODEC.restrictToLevel(DRAWING, 1))
-        .contains(new Drawing(List.of(new Circle(2, "", 0)), Map.of(Color.RED, 4L), Optional.empty()));
+        .contains(
+            new Drawing(List.of(new Circle(2, "", 0)), Map.of(Color.RED, 4L), Optional.empty()));
     assertThat(CODEC.restrictToLevel(DRAWING, 2).orElseThrow().shapes())
         .containsExactly(new Square(1), new Circle(2, "a", 0));
     assertThat(CODEC.restrictToLevel(DRAWING, 3)).containsSame(DRAWING);

@@ -102,7 +102,8 @@ public final class StreamConsumer {
         output.getMemoryHistory().releaseEntries(latest.consumedSlot());
       }
       case StreamRecord.Closed closed -> onClosed(closed);
-      case StreamRecord.Failed(String detail) -> terminator.accept(new Termination(Termination.Cause.FAILED, detail));
+      case StreamRecord.Failed(String detail) ->
+          terminator.accept(new Termination(Termination.Cause.FAILED, detail));
       case StreamRecord.Traced traced -> tracer.recordTrace(traced.trace());
       case StreamRecord.MarkerRequested(long revision) -> revisionToMark = revision;
       case StreamRecord.BarrierExecuted(var barrier) -> {

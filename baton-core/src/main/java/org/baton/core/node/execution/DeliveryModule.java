@@ -1,6 +1,5 @@
 package org.baton.core.node.execution;
 
-import org.baton.core.slot.StateHashes;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -30,6 +29,7 @@ import org.baton.core.slot.Position;
 import org.baton.core.slot.RunSequence;
 import org.baton.core.slot.Slot;
 import org.baton.core.slot.SlotEvent;
+import org.baton.core.slot.StateHashes;
 import org.baton.core.stack.TurnBudget;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
@@ -93,7 +93,13 @@ public final class DeliveryModule implements ProtocolModule, Group {
     this.filter = new DeliveryFilter(id -> resolvedBlocks.add(new ResolvedBlock(executedSlot, id)));
     this.budget = local.turnBudget();
     this.executionTimer = new Timer(context, this::executeDecidedSlots);
-    this.divergence = new DivergenceDetector(context, local, hashes, () -> requireNonNull(current).roster(), () -> executionTimer.schedule(0));
+    this.divergence =
+        new DivergenceDetector(
+            context,
+            local,
+            hashes,
+            () -> requireNonNull(current).roster(),
+            () -> executionTimer.schedule(0));
     context.subscribe(GroupLog.SERVICE, this::executeDecidedSlots);
     context.provide(Group.SERVICE, this);
   }
@@ -374,8 +380,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
         settledEpoch = Math.max(settledEpoch, checkpoint.settledEpoch());
         events.onCheckpoint(checkpoint);
       } else if (command.mayEndEpoch()) {
- divergence.recordEpochCommand(slot.index());
-}
+        divergence.recordEpochCommand(slot.index());
+      }
     }
     Transition transition =
         Transition.apply(

@@ -1,12 +1,7 @@
 package org.baton.core.node.execution;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.baton.spi.ModuleContext;
-import org.baton.spi.Roster;
-import org.baton.spi.service.Channel;
-import org.baton.spi.service.Timer;
+
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -20,6 +15,12 @@ import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Channel;
+import org.baton.spi.service.Timer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /**
  * Ends this node if its replicated state differs from the majority's. The proposer may be the one
@@ -58,7 +59,11 @@ final class DivergenceDetector {
 
   /** {@code onResumed} runs when {@link #permitsSlot} may have another result. */
   DivergenceDetector(
-      ModuleContext context, LocalMember local, StateHashes hashes, Supplier<Roster> roster, Runnable onResumed) {
+      ModuleContext context,
+      LocalMember local,
+      StateHashes hashes,
+      Supplier<Roster> roster,
+      Runnable onResumed) {
     this.local = local;
     this.hashes = hashes;
     this.stream = context.require(NodeStream.SERVICE);
@@ -87,7 +92,9 @@ final class DivergenceDetector {
     return true;
   }
 
-  /** A node that differs on whether this slot has ended the epoch gets no further slot to compare. */
+  /**
+   * A node that differs on whether this slot has ended the epoch gets no further slot to compare.
+   */
   void recordEpochCommand(long slotIndex) {
     epochCommandSlot = slotIndex;
     epochTimer.schedule(EPOCH_TIMEOUT_NANOS);
@@ -109,7 +116,8 @@ final class DivergenceDetector {
   }
 
   private void openDispute(long slotIndex, int ownHash) {
-    LOG.warn("{}: another node has another replicated state after slot {}", local.member(), slotIndex);
+    LOG.warn(
+        "{}: another node has another replicated state after slot {}", local.member(), slotIndex);
     disputed = new Claim(slotIndex, ownHash, true);
     agreeingNodes.clear();
     agreeingNodes.add(local.self());
@@ -119,7 +127,8 @@ final class DivergenceDetector {
   private void askVoters() {
     if (disputed != null && !hasDiverged) {
       channel.send(
-          roster.get().getVoters().stream().filter(it -> !agreeingNodes.contains(it)).toList(), disputed);
+          roster.get().getVoters().stream().filter(it -> !agreeingNodes.contains(it)).toList(),
+          disputed);
       retryTimer.schedule(RETRY_NANOS);
       countClaims(disputed.slotIndex());
     }

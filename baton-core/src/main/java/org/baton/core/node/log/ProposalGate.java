@@ -1,7 +1,5 @@
 package org.baton.core.node.log;
 
-import org.baton.core.state.Command;
-import org.baton.core.slot.RunSequence;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -10,7 +8,9 @@ import java.util.Optional;
 import org.baton.core.service.GroupLog;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.slot.EndorsedRuns;
+import org.baton.core.slot.RunSequence;
 import org.baton.core.slot.Slot;
+import org.baton.core.state.Command;
 import org.baton.spi.service.Round;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,6 @@ final class ProposalGate {
 
   private @Nullable Round proposingRound;
 
-  
   /**
    * The last slot of this round that may end the epoch. Runs wait for its execution: otherwise they
    * would be void, and a node that wrongly stayed in the epoch would deliver them.

@@ -1,7 +1,5 @@
 package org.baton.core.node.log;
 
-import org.baton.spi.codec.Codec;
-import org.baton.core.slot.StateHashes;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.service.Lanes;
@@ -10,8 +8,10 @@ import org.baton.core.slot.Position;
 import org.baton.core.slot.RunSequence;
 import org.baton.core.slot.Slot;
 import org.baton.core.slot.SmallGroups;
+import org.baton.core.slot.StateHashes;
 import org.baton.core.state.Command;
 import org.baton.spi.Roster;
+import org.baton.spi.codec.Codec;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Round;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,14 @@ final class Replica {
   private @Nullable SavedReplica savedState;
   private long lastProgressNanos;
 
-  Replica(Position base, long epoch, Roster roster, Clock clock, Lanes lanes, StateHashes hashes, Observer observer) {
+  Replica(
+      Position base,
+      long epoch,
+      Roster roster,
+      Clock clock,
+      Lanes lanes,
+      StateHashes hashes,
+      Observer observer) {
     this.hashes = hashes;
     this.self = roster.getSelf();
     this.clock = clock;
@@ -237,7 +244,16 @@ final class Replica {
   Slot propose(RunSequence runs, List<Command> commands) {
     Position last = log.getLast();
     long index = last.index() + 1;
-    Slot complete = new Slot(getPromisedRound(), index, last.round(), self.id(), runs, commands, index - hashes.getLastSlot(), hashes.getLastHash());
+    Slot complete =
+        new Slot(
+            getPromisedRound(),
+            index,
+            last.round(),
+            self.id(),
+            runs,
+            commands,
+            index - hashes.getLastSlot(),
+            hashes.getLastHash());
     // An older release would skip a later level's parts, and omit them when it passes the slot on.
     Slot slot = SLOT_CODEC.restrictToLevel(complete, roster.getLevel()).orElseThrow();
     log.append(slot);

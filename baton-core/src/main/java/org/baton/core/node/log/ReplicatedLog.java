@@ -1,6 +1,5 @@
 package org.baton.core.node.log;
 
-import org.baton.core.slot.StateHashes;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.LongObjectHashMap;
@@ -19,6 +18,7 @@ import org.baton.core.slot.EndorsedRuns;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.Position;
 import org.baton.core.slot.Slot;
+import org.baton.core.slot.StateHashes;
 import org.baton.core.stack.TurnBudget;
 import org.baton.core.state.Command;
 import org.baton.core.system.ChannelIds;
@@ -218,7 +218,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   /** The command stays in this member's pool too, in case this member becomes the proposer. */
   @Override
   public void submit(Command command) {
-    CommandPool.restrictToLevel(command, getReplica().getRoster().getLevel()).ifPresent(this::submitRestricted);
+    CommandPool.restrictToLevel(command, getReplica().getRoster().getLevel())
+        .ifPresent(this::submitRestricted);
   }
 
   private void submitRestricted(Command command) {

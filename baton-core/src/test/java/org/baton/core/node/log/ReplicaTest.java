@@ -1,6 +1,5 @@
 package org.baton.core.node.log;
 
-import org.baton.core.slot.StateHashes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
@@ -14,6 +13,7 @@ import org.baton.core.service.Lanes;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.Position;
 import org.baton.core.slot.RunSequence;
+import org.baton.core.slot.StateHashes;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Round;
@@ -32,7 +32,8 @@ class ReplicaTest {
           1,
           new Roster(VOTERS.getFirst(), VOTERS, List.of(), new Roles(VOTERS, List.of())),
           createStub(Clock.class, () -> nowNanos),
-          createStub(Lanes.class, () -> true), new StateHashes(),
+          createStub(Lanes.class, () -> true),
+          new StateHashes(),
           createStub(Replica.Observer.class, () -> 1));
 
   @Test

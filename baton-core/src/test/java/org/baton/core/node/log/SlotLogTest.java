@@ -124,7 +124,14 @@ class SlotLogTest {
     for (int i = 0; i < rounds.length; i++) {
       slots.add(
           new Slot(
-              rounds[i], i + 1, i == 0 ? BASE : rounds[i - 1], 1, RunSequence.EMPTY, List.of(), 1, 0));
+              rounds[i],
+              i + 1,
+              i == 0 ? BASE : rounds[i - 1],
+              1,
+              RunSequence.EMPTY,
+              List.of(),
+              1,
+              0));
     }
     return slots;
   }
