@@ -31,6 +31,10 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.baton</groupId>
+      <artifactId>baton-testing</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>
       <scope>test</scope>

@@ -55,7 +55,7 @@ final class Connectivity {
       }
     }
     log.faults().stream()
-        .filter(f -> f.kind() != Fault.Kind.SWAP)
+        .filter(f -> f.kind() != Fault.Kind.SWAP && f.kind() != Fault.Kind.FINALIZE)
         .forEach(f -> changeTimes.add(f.timeNanos()));
     membersById.values().forEach(member -> changeTimes.add(member.getStopNanos()));
     changeTimes.remove(NEVER);

@@ -47,6 +47,8 @@ public record Fault(
     /** Not a fault by itself: the members' links have a bandwidth limit. */
     BANDWIDTH_CAP,
     BANDWIDTH_CAP_END,
+    /** Not a fault: the group is asked to raise its feature level. */
+    FINALIZE,
     /** Not a fault: associates a swap request with its event. */
     SWAP
   }

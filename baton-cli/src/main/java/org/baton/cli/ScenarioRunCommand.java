@@ -1,5 +1,8 @@
 package org.baton.cli;
 
+import org.baton.scenario.format.Action;
+import java.util.EnumMap;
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -70,6 +73,18 @@ final class ScenarioRunCommand implements Callable<Integer> {
       description = "Replaces the file's archive_members. 0 keeps messages in memory only.")
   private @Nullable Integer archiveMembers;
 
+  @Option(
+      names = "--old-build",
+      paramLabel = "DIR",
+      description = "The installation or built checkout that members start with. Default: this one.")
+  private @Nullable Path oldBuild;
+
+  @Option(
+      names = "--new-build",
+      paramLabel = "DIR",
+      description = "The one to which an upgrade event takes them. Default: this one.")
+  private @Nullable Path newBuild;
+
   @Mixin private MonitorOptions monitorOptions;
 
   @ArgGroup(exclusive = false, heading = "%nOn several machines, run this on each:%n")
@@ -130,6 +145,9 @@ final class ScenarioRunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Map<Action.Build, Path> builds = new EnumMap<>(Action.Build.class);
+    Optional.ofNullable(oldBuild).ifPresent(path -> builds.put(Action.Build.OLD, path));
+    Optional.ofNullable(newBuild).ifPresent(path -> builds.put(Action.Build.NEW, path));
     var options =
         new RunOptions(
             scenarioFile,
@@ -140,7 +158,7 @@ final class ScenarioRunCommand implements Callable<Integer> {
             archiveMembers == null ? OptionalInt.empty() : OptionalInt.of(archiveMembers),
             Optional.ofNullable(cluster).map(ClusterArguments::toOptions),
             Optional.empty(),
-            monitorOptions.findConfig());
+            monitorOptions.findConfig(), builds);
     return ScenarioRunner.runAndCheck(options, command.commandLine().getOut());
   }
 }

@@ -1,5 +1,6 @@
 package org.baton.distribution;
 
+import org.baton.core.platform.Release;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -43,7 +44,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Follows docs/upgrading.md for three daemons, while an embedded member sends and records. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RollingUpgradeTest {
-  private static final String NEW_VERSION = "99.0.0";
+  
   private static final String CONFIG =
       """
       group = "orders"
@@ -71,8 +72,7 @@ class RollingUpgradeTest {
   @Test
   void replacesEveryArchiveMemberAndTheLeaderWithoutLoss() throws Exception {
     Installation oldBuild = Installation.extractTo(directory.resolve("old"));
-    Installation newBuild = Installation.extractTo(directory.resolve("new"));
-    setVersion(newBuild, NEW_VERSION);
+    Installation newBuild = NextRelease.extractTo(directory.resolve("new"));
     Baton.createCredentials(directory.resolve("credentials"), "orders");
     Files.writeString(directory.resolve("member.toml"), CONFIG);
     Baton.authorizeFounding(directory.resolve("m1"));
@@ -130,17 +130,40 @@ class RollingUpgradeTest {
         assertClientDelivers(archived);
       }
       for (Daemon daemon : daemons) {
-        assertThat(readVersion(daemon)).isEqualTo(NEW_VERSION);
+        assertThat(readVersion(daemon)).isEqualTo(NextRelease.VERSION);
       }
+      assertThat(runOperatorCommand(newBuild, 1, founder, "upgrade", "finalize"))
+          .contains("level %d is not supported by %s on client".formatted(NextRelease.LEVEL, Release.CURRENT));
+      client.leave().get();
+    }
+    assertFinalizationRefusesOldBuild(oldBuild, newBuild, founder);
+  }
+
+  /** The commands are those of the old build, unless they need the new one. */
+  private void assertFinalizationRefusesOldBuild(Installation oldBuild, Installation newBuild, Daemon daemon) throws Exception {
+    String[] check = {"member", "--check", "--bind=127.0.0.1:0", "--seed=" + daemon.address(), "--config=" + directory.resolve("member.toml"), "--data-directory=" + directory.resolve(daemon.name())};
+    oldBuild.runCommand(check);
+    await().untilAsserted(() -> assertThat(runOperatorCommand(oldBuild, 0, daemon, "upgrade", "status"))
+        .containsPattern("m1 +" + NextRelease.VERSION)
+        .contains("'baton upgrade finalize' raises it to " + NextRelease.LEVEL));
+
+    assertThat(runOperatorCommand(oldBuild, 0, daemon, "upgrade", "finalize"))
+        .contains("the group is at feature level " + NextRelease.LEVEL + " after index");
+
+    assertThat(runOperatorCommand(newBuild, 0, daemon, "upgrade", "status", "--json")).containsPattern("\"level\" ?: ?" + NextRelease.LEVEL);
+    assertThat(runOperatorCommand(oldBuild, 0, daemon, "history")).containsPattern("operator .*finalized feature level " + NextRelease.LEVEL);
+    String refusal = Release.CURRENT.findConflict(NextRelease.LEVEL).orElseThrow();
+    await().untilAsserted(() -> assertThat(Installation.runProcess(1, oldBuild.createCommand(check))).contains(refusal));
+    newBuild.runCommand(check);
+    try (Member oldMember = joinClient(daemon.address())) {
+      assertThat(oldMember.whenTerminated().get().detail()).endsWith(refusal);
     }
   }
 
-  /** Rewrites the resource into which a build writes its version. */
-  private static void setVersion(Installation installation, String version) throws IOException {
-    Path jar = installation.resolve("lib/baton-api-" + Baton.getVersion() + ".jar");
-    try (FileSystem content = FileSystems.newFileSystem(jar)) {
-      Files.writeString(content.getPath("org/baton/api/build.properties"), "version=" + version);
-    }
+  private String runOperatorCommand(Installation build, int expectedExitCode, Daemon daemon, String... arguments) throws IOException, InterruptedException {
+    ProcessBuilder command = build.createCommand(arguments);
+    command.command().addAll(List.of("--address=" + daemon.address(), "--group=orders", "--identity=operator", "--credentials=" + directory.resolve("credentials")));
+    return Installation.runProcess(expectedExitCode, command);
   }
 
   /** Returns when the daemon has joined. */

@@ -79,6 +79,9 @@ public sealed interface Command {
 
   record Leave() implements Command {}
 
+  /** Requests the highest feature level of any member. Answered by {@link Report.Level}. */
+  record RaiseLevel() implements Command {}
+
   /** Answered by {@link Report.Progress}. */
   record GetProgress() implements Command {}
 

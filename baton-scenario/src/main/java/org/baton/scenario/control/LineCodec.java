@@ -1,5 +1,6 @@
 package org.baton.scenario.control;
 
+import tools.jackson.databind.DeserializationFeature;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -8,9 +9,11 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Encodes the records of a sealed interface as lines: the record's name, a space, and its JSON. The
- * format has no version, because both ends run the same jars.
+ * runner and a member may be of two releases, so the records only gain fields.
  */
 public final class LineCodec<T> {
+  private static final JsonMapper MAPPER = JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
+
   private final Class<T> type;
   private final Map<String, ObjectReader> readers = new HashMap<>();
 
@@ -18,14 +21,14 @@ public final class LineCodec<T> {
     this.type = type;
     // Jackson inspects a class on first use, which would delay a trigger by milliseconds.
     for (Class<?> subtype : type.getPermittedSubclasses()) {
-      readers.put(subtype.getSimpleName(), JsonMapper.shared().readerFor(subtype));
-      JsonMapper.shared().writerFor(subtype);
+      readers.put(subtype.getSimpleName(), MAPPER.readerFor(subtype));
+      MAPPER.writerFor(subtype);
     }
   }
 
   /** Returns the line, with its terminator. */
   public String encode(T value) {
-    String json = JsonMapper.shared().writeValueAsString(value);
+    String json = MAPPER.writeValueAsString(value);
     return value.getClass().getSimpleName() + " " + json + "\n";
   }
 

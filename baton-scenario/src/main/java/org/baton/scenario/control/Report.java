@@ -68,6 +68,9 @@ public sealed interface Report {
   /** The histograms are cumulative. */
   record Stages(long timeNanos, Map<Stage, LatencyHistogram> histograms) implements Report {}
 
+  /** {@code refusal} is empty unless the group has refused {@code requestedLevel}. */
+  record Level(long timeNanos, int level, int requestedLevel, String refusal) implements Report {}
+
   record Resources(RunRecord.ResourceSample sample) implements Report {}
 
   /** {@code unsentCount} counts scheduled messages that backpressure held until the load ended. */

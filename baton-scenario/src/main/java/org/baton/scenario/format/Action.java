@@ -1,5 +1,6 @@
 package org.baton.scenario.format;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -39,7 +40,14 @@ public sealed interface Action {
 
   record Pause() implements Action {}
 
-  record Restart() implements Action {}
+  /** Without {@code build}, an index keeps its current one. */
+  record Restart(Optional<Build> build) implements Action {}
+
+  /** Replaces the targets with members of {@code build}, one host after another. */
+  record Upgrade(Build build) implements Action {}
+
+  /** Raises the feature level to the highest of any member. */
+  record Finalize() implements Action {}
 
   /** With {@code oneWay}, only packets to the first side are dropped. */
   record Partition(List<Side> sides, boolean oneWay) implements Action {}
@@ -57,6 +65,12 @@ public sealed interface Action {
   record SlowCpu(double cpuFraction) implements Action {}
 
   record SetNetwork(Scenario.Network network) implements Action {}
+
+  /** The initial members run {@link #OLD}. */
+  enum Build {
+    OLD,
+    NEW
+  }
 
   enum KillMode {
     PROCESS,

@@ -35,7 +35,9 @@ final class EventReader {
         Target.Role.RANDOM),
     KILL("mode", "", Target.Role.RANDOM),
     PAUSE("", "", Target.Role.RANDOM),
-    RESTART("", "", Target.Role.ALL_REMOVED),
+    RESTART("build", "", Target.Role.ALL_REMOVED),
+ UPGRADE("build", "", Target.Role.ALL),
+ FINALIZE("", "", Target.Role.ALL),
     PARTITION("sides drop_direction", "", Target.Role.ALL),
     HEAL("", "", Target.Role.ALL),
     JOIN("", "", Target.Role.RANDOM),
@@ -138,7 +140,9 @@ final class EventReader {
                   .map(v -> v.asEnum(Action.KillMode.class))
                   .orElse(Action.KillMode.PROCESS));
       case PAUSE -> new Action.Pause();
-      case RESTART -> new Action.Restart();
+      case RESTART -> new Action.Restart(findBuild(value));
+ case UPGRADE -> new Action.Upgrade(findBuild(value).orElse(Action.Build.NEW));
+ case FINALIZE -> new Action.Finalize();
       case PARTITION -> readPartition(value);
       case HEAL -> new Action.Heal();
       case JOIN -> new Action.Join();
@@ -154,6 +158,10 @@ final class EventReader {
                 value.find("network").map(v -> v.allowFields(NETWORK_FIELDS)).orElse(value)));
       }
     };
+  }
+
+  private static Optional<Action.Build> findBuild(JsonValue value) {
+    return value.find("build").map(v -> v.asEnum(Action.Build.class));
   }
 
   private Action.Swap readSwap(JsonValue value, int index) {

@@ -1,5 +1,6 @@
 package org.baton.scenario.member;
 
+import org.baton.core.state.UpgradeStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -197,7 +198,8 @@ public final class MemberMain {
         load.stopAt(System.nanoTime());
         recorder.leave();
       }
-      case Command.GetProgress() -> reports.accept(measureProgress());
+      case Command.RaiseLevel() -> requestLevel();
+ case Command.GetProgress() -> reports.accept(measureProgress());
       case Command.GetStages() ->
           reports.accept(
               new Report.Stages(System.nanoTime(), ((ManagedMember) member).getStageLatencies()));
@@ -210,6 +212,14 @@ public final class MemberMain {
         reports.accept(new Report.Finished(load.getUnsentCount(), counters));
       }
     }
+  }
+
+  private void requestLevel() {
+    ManagedMember managed = (ManagedMember) member;
+    UpgradeStatus status = managed.getUpgradeStatus();
+    int level = status.getHighestLevel();
+    var _ = managed.requestLevel(level, "scenario").thenAcceptAsync(
+        refusal -> reports.accept(new Report.Level(System.nanoTime(), status.level(), level, refusal.orElse(""))));
   }
 
   private Report.Progress measureProgress() {

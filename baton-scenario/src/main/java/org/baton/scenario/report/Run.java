@@ -180,7 +180,7 @@ final class Run {
         switch (fault.kind()) {
           case RESUME, SLOW_CONSUMER_END, SET_NETWORK_END, SLOW_CPU_END -> null;
           case STEAL, STEAL_END, BANDWIDTH_CAP, BANDWIDTH_CAP_END -> null;
-          case KILL, HEAL -> Stream.empty();
+          case KILL, HEAL, FINALIZE -> Stream.empty();
           case PAUSE, SLOW_CONSUMER, SLOW_CPU, SET_NETWORK ->
               targets.stream()
                   .flatMap(
@@ -238,8 +238,7 @@ final class Run {
 
   /** A swap is a fault only if its module is faulty on purpose. */
   boolean isFault(Episode episode) {
-    return episode.fault().kind() != Fault.Kind.SWAP
-        || findEvent(episode)
+    return !Set.of(Fault.Kind.SWAP, Fault.Kind.FINALIZE).contains(episode.fault().kind()) || findEvent(episode)
             .filter(event -> event.action() instanceof Action.Swap swap && swap.isFaulty())
             .isPresent();
   }

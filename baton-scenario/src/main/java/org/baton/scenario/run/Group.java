@@ -1,5 +1,7 @@
 package org.baton.scenario.run;
 
+import org.baton.scenario.format.Action;
+import java.util.concurrent.ConcurrentHashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -53,6 +55,9 @@ final class Group implements Closeable {
   private record Membership(
       BitSet view, List<Integer> coordinators, List<Integer> archiveMembers) {}
 
+  /** What a prepared process can become. */
+  record Spare(int index, Action.Build build) {}
+
   private final MemberLauncher launcher;
   private final Deployment deployment;
   private final TreeMap<Long, Membership> membershipByTime = new TreeMap<>();
@@ -62,7 +67,8 @@ final class Group implements Closeable {
   private final Consumer<List<ModuleSpec>> activationListener;
   private final List<MemberProcess> allProcesses = new CopyOnWriteArrayList<>();
   private final Map<Integer, MemberProcess> currentProcesses = new TreeMap<>();
-  private final Map<Integer, Queue<MemberProcess>> preparedProcesses = new TreeMap<>();
+  private final Map<Spare, Queue<MemberProcess>> preparedProcesses = new HashMap<>();
+  private final Map<Integer, Action.Build> builds = new ConcurrentHashMap<>();
   private final Map<String, SwapProgress> swaps = new LinkedHashMap<>();
   private final Set<String> reportedOutcomes = new HashSet<>();
   private Report.ViewInstalled newestView = new Report.ViewInstalled(0, 0, new long[0], false);
@@ -88,19 +94,29 @@ final class Group implements Closeable {
     activationListener = onActivation;
   }
 
-  /** Starts and warms up the process that the next {@link #startMember} of {@code index} uses. */
-  void prepareMember(int index) throws IOException {
-    MemberProcess process = launchProcess(index);
+  /** Starts and warms up a process for a later {@link #startMember}. */
+  void prepareMember(Spare spare) throws IOException {
+    MemberProcess process = launchProcess(spare);
     process.sendCommand(new Command.Prepare());
     synchronized (this) {
-      preparedProcesses.computeIfAbsent(index, _ -> new ArrayDeque<>()).add(process);
+      preparedProcesses.computeIfAbsent(spare, _ -> new ArrayDeque<>()).add(process);
     }
+  }
+
+  Action.Build getBuild(int index) {
+    return builds.getOrDefault(index, Action.Build.OLD);
+  }
+
+  /** Sets the build of the next incarnations of {@code index}. */
+  void setBuild(int index, Action.Build build) {
+    builds.put(index, build);
   }
 
   /** Starts the next incarnation of {@code index}. The first one of index 0 founds the group. */
   void startMember(int index) throws IOException {
-    MemberProcess prepared = pollPreparedProcess(index);
-    MemberProcess process = prepared == null ? launchProcess(index) : prepared;
+    var spare = new Spare(index, getBuild(index));
+    MemberProcess prepared = pollPreparedProcess(spare);
+    MemberProcess process = prepared == null ? launchProcess(spare) : prepared;
     boolean isFounder = index == 0 && process.getIncarnation() == 0;
     synchronized (this) {
       process.sendCommand(launcher.createJoinCommand(isFounder ? List.of() : selectSeeds(index)));
@@ -109,13 +125,13 @@ final class Group implements Closeable {
     }
   }
 
-  private synchronized @Nullable MemberProcess pollPreparedProcess(int index) {
-    return preparedProcesses.getOrDefault(index, new ArrayDeque<>()).poll();
+  private synchronized @Nullable MemberProcess pollPreparedProcess(Spare spare) { return preparedProcesses.getOrDefault(spare, new ArrayDeque<>()).poll();
   }
 
-  private MemberProcess launchProcess(int index) throws IOException {
+  private MemberProcess launchProcess(Spare spare) throws IOException {
+ int index = spare.index();
     int incarnation = (int) allProcesses.stream().filter(old -> old.getIndex() == index).count();
-    MemberProcess process = launcher.launchMember(index, incarnation);
+    MemberProcess process = launcher.launchMember(index, incarnation, spare.build());
     allProcesses.add(process);
     if (closed) {
       process.kill();

@@ -1,5 +1,6 @@
 package org.baton.scenario.run;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -84,7 +85,7 @@ final class GroupRun {
       cleanup.register(GroupRun::deleteAbandonedSharedMemory);
       Group group =
           cleanup.register(new Group(launcher, deployment, display, planner::recordActivation));
-      prepareProcesses(group, listPreparedIndexes(indexCount, launcher));
+      prepareProcesses(group, listSpares(indexCount, launcher));
       deployment.awaitFounder();
       formGroup(group);
       warmUp(events, launcher);
@@ -104,28 +105,30 @@ final class GroupRun {
   }
 
   /** Returns the initial members, then a spare process for each index that may start later. */
-  private int[] listPreparedIndexes(int indexCount, MemberLauncher launcher) {
+  private List<Group.Spare> listSpares(int indexCount, MemberLauncher launcher) {
     boolean hasRestart =
         scenario.events().stream().anyMatch(event -> event.action() instanceof Action.Restart);
-    IntStream spares =
-        workload.needsWarmUp() && !launcher.isCrowded()
-            ? IntStream.range(hasRestart ? 0 : scenario.members(), indexCount)
-            : IntStream.empty();
-    return IntStream.concat(IntStream.range(0, scenario.members()), spares)
-        .filter(deployment::isLocal)
-        .toArray();
+    boolean hasUpgrade = scenario.events().stream().anyMatch(event -> event.action() instanceof Action.Upgrade);
+    List<Group.Spare> spares = new ArrayList<>(listLocalSpares(0, scenario.members(), Action.Build.OLD));
+    if (workload.needsWarmUp() && !launcher.isCrowded()) {
+      spares.addAll(listLocalSpares(hasRestart ? 0 : scenario.members(), indexCount, Action.Build.OLD));
+      spares.addAll(listLocalSpares(0, hasUpgrade ? indexCount : 0, Action.Build.NEW));
+    }
+    return spares;
+  }
+
+  private List<Group.Spare> listLocalSpares(int firstIndex, int endIndex, Action.Build build) {
+    return IntStream.range(firstIndex, endIndex).filter(deployment::isLocal).mapToObj(index -> new Group.Spare(index, build)).toList();
   }
 
   /** No process joins until all have warmed up, so that starting JVMs do not starve the group. */
-  private void prepareProcesses(Group group, int[] indexes)
+  private void prepareProcesses(Group group, List<Group.Spare> spares)
       throws IOException, InterruptedException {
-    display.printLine("Starting %d member processes ...", indexes.length);
-    long beginNanos = System.nanoTime();
-    for (int rank = 0; rank < indexes.length; rank++) {
+    display.printLine("Starting %d member processes ...", spares.size()); long beginNanos = System.nanoTime(); for (int rank = 0; rank < spares.size(); rank++) {
       awaitPrepared(group, rank + 1 - START_CONCURRENCY);
-      group.prepareMember(indexes[rank]);
+      group.prepareMember(spares.get(rank));
     }
-    awaitPrepared(group, indexes.length);
+    awaitPrepared(group, spares.size());
     display.printLine(
         "The processes started in %.1f s.", (double) (System.nanoTime() - beginNanos) / 1e9);
   }
@@ -201,7 +204,8 @@ final class GroupRun {
     budgetMonitor.markStart();
     long startNanos = deployment.chooseStartNanos();
     var monitor = new ProgressMonitor(group, display, startNanos);
-    var timeline = new Timeline(workload, group, tasks, injector, swaps, startNanos, offsetNanos);
+    var upgrades = new UpgradeDriver(workload, group, injector, display);
+ var timeline = new Timeline(workload, group, tasks, injector, swaps, upgrades, startNanos, offsetNanos);
     group.startLoad(startNanos);
     display.start(startNanos);
     Tasks.sleepUntil(startNanos);

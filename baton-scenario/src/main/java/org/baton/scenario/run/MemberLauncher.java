@@ -1,5 +1,10 @@
 package org.baton.scenario.run;
 
+import org.baton.scenario.format.Action;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.EnumMap;
+import java.util.Map;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
@@ -40,6 +45,7 @@ final class MemberLauncher {
   private final Deployment.GroupIdentity identity;
   private final int localMemberCount;
   private final List<String> jvmOptions;
+  private final Map<Action.Build, String> classPaths = new EnumMap<>(Action.Build.class);
 
   MemberLauncher(
       Workload workload,
@@ -57,6 +63,9 @@ final class MemberLauncher {
     this.deployment = deployment;
     this.testbed = testbed;
     this.scratchDirectory = scratchDirectory;
+    for (var build : options.buildDirectories().entrySet()) {
+      classPaths.put(build.getKey(), readClassPath(build.getValue()));
+    }
     identity = deployment.prepareIdentity(scratchDirectory);
     localMemberCount = Math.ceilDiv(workload.scenario().members(), deployment.getMachineCount());
     long machineBytes =
@@ -74,6 +83,19 @@ final class MemberLauncher {
             memoryBudgetBytes / MIB,
             nodeBudgetBytes / MIB,
             logDirectory);
+  }
+
+  private static String readClassPath(Path buildDirectory) throws IOException {
+    Path libraries =
+        Stream.of("lib", "baton-cli/target/lib")
+            .map(buildDirectory.toAbsolutePath()::resolve)
+            .filter(Files::isDirectory)
+            .findFirst()
+            .orElseThrow(
+                () -> new IllegalArgumentException(buildDirectory + " is neither an installation of Baton nor a checkout in which bin/baton has run"));
+    try (Stream<Path> files = Files.list(libraries)) {
+      return files.map(Path::toString).filter(it -> it.endsWith(".jar")).sorted().collect(Collectors.joining(File.pathSeparator));
+    }
   }
 
   /** Returns a directory that is on the class path of the member at {@code index} alone. */
@@ -104,14 +126,17 @@ final class MemberLauncher {
   }
 
   /** Starts a process that waits for {@link Command.Join}. */
-  MemberProcess launchMember(int index, int incarnation) throws IOException {
+  MemberProcess launchMember(int index, int incarnation, Action.Build build) throws IOException {
     Path classes = Files.createDirectories(getClassPathDirectory(scratchDirectory, index));
     List<String> command = new ArrayList<>(testbed.getCommandPrefix(index));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions);
     command.add("-cp");
-    command.add(System.getProperty("java.class.path") + File.pathSeparator + classes);
-    command.addAll(extraOptions.apply(index));
+    command.add(classPaths.getOrDefault(build, System.getProperty("java.class.path")) + File.pathSeparator + classes);
+    if (!classPaths.containsKey(build)) {
+      // They name the AOT cache of the runner's jars.
+      command.addAll(extraOptions.apply(index));
+    }
     command.add(MemberMain.class.getName());
     Path log =
         directory

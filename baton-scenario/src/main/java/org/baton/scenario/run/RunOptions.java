@@ -1,5 +1,7 @@
 package org.baton.scenario.run;
 
+import org.baton.scenario.format.Action;
+import java.util.Map;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -7,7 +9,10 @@ import java.util.OptionalLong;
 import org.baton.monitor.MonitorConfig;
 import org.baton.scenario.deployment.ClusterOptions;
 
-/** What to run. An empty value leaves the scenario file's own in force. */
+/** What to run. An empty value leaves the scenario file's own in force.
+ *
+ * @param buildDirectories a checkout or an installation for each build that is not the runner's
+ */
 public record RunOptions(
     Path scenarioFile,
     Path outputDirectory,
@@ -17,7 +22,7 @@ public record RunOptions(
     OptionalInt archiveMembers,
     Optional<ClusterOptions> cluster,
     Optional<BenchmarkOptions> benchmark,
-    Optional<MonitorConfig> monitor) {
+    Optional<MonitorConfig> monitor, Map<Action.Build, Path> buildDirectories) {
 
   public RunOptions {
     if (archiveMembers.orElse(0) < 0) {
@@ -39,8 +44,7 @@ public record RunOptions(
         OptionalInt.empty(),
         Optional.empty(),
         Optional.empty(),
-        Optional.empty());
-  }
+        Optional.empty(), Map.of()); }
 
   public RunOptions withBenchmark(BenchmarkOptions options) {
     return new RunOptions(
@@ -51,7 +55,6 @@ public record RunOptions(
         rateFactor,
         archiveMembers,
         cluster,
-        Optional.of(options),
-        monitor);
+        Optional.of(options), monitor, buildDirectories);
   }
 }

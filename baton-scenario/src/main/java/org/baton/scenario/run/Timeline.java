@@ -1,5 +1,6 @@
 package org.baton.scenario.run;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
@@ -26,6 +27,7 @@ final class Timeline {
   private final Tasks tasks;
   private final FaultInjector injector;
   private final SwapDriver swaps;
+ private final UpgradeDriver upgrades;
   private final long startNanos;
   private final LongSupplier historyClock;
   private final Queue<Event> firedEvents = new ConcurrentLinkedQueue<>();
@@ -40,14 +42,14 @@ final class Timeline {
       Group group,
       Tasks tasks,
       FaultInjector injector,
-      SwapDriver swaps,
-      long startNanos,
+      SwapDriver swaps, UpgradeDriver upgrades, long startNanos,
       long clockOffsetNanos) {
     this.workload = workload;
     this.group = group;
     this.tasks = tasks;
     this.injector = injector;
     this.swaps = swaps;
+ this.upgrades = upgrades;
     this.startNanos = startNanos;
     historyClock = () -> System.nanoTime() + clockOffsetNanos;
   }
@@ -122,7 +124,11 @@ final class Timeline {
       var occurrence =
           new Occurrence(
               event, repetition, createSelector(event, repetition, dueNanos), historyClock, log);
-      if (!(event.action() instanceof Action.Swap swap)) {
+      if (event.action() instanceof Action.Upgrade(Action.Build build)) {
+        runSerialized(event, dueNanos, () -> upgrades.upgradeHosts(occurrence, build));
+      } else if (event.action() instanceof Action.Finalize) {
+        runSerialized(event, dueNanos, () -> upgrades.finalizeLevel(occurrence));
+      } else if (!(event.action() instanceof Action.Swap swap)) {
         injector.injectFault(occurrence);
       } else if (!event.repeat().serialize()) {
         startTask(event, () -> swaps.runSwap(occurrence, swap));
@@ -134,15 +140,21 @@ final class Timeline {
 
   private boolean runSerializedSwap(Occurrence occurrence, Action.Swap swap, long dueNanos)
       throws IOException, InterruptedException {
-    long nextDueNanos = dueNanos + occurrence.event().repeat().interval().toNanos();
-    shifts.put(occurrence.event().index(), () -> Math.max(0, System.nanoTime() - nextDueNanos));
-    boolean ended = swaps.runSwap(occurrence, swap);
-    long shiftNanos = Math.max(0, System.nanoTime() - nextDueNanos);
-    shifts.put(occurrence.event().index(), () -> shiftNanos);
-    return ended;
+    var hasEnded = new AtomicBoolean();
+    runSerialized(occurrence.event(), dueNanos, () -> hasEnded.set(swaps.runSwap(occurrence, swap)));
+    return hasEnded.get();
   }
 
-  /** Converts a scenario time, which the serialized swaps of earlier events may have shifted. */
+  /** Later events, and the end of the load, wait for as long as {@code task} exceeds its interval. */
+  private void runSerialized(Event event, long dueNanos, Tasks.Task task) throws IOException, InterruptedException {
+    long nextDueNanos = dueNanos + event.repeat().interval().toNanos();
+    shifts.put(event.index(), () -> Math.max(0, System.nanoTime() - nextDueNanos));
+    task.run();
+    long shiftNanos = Math.max(0, System.nanoTime() - nextDueNanos);
+    shifts.put(event.index(), () -> shiftNanos);
+  }
+
+  /** Converts a scenario time, which the serialized swaps and the upgrades of earlier events may have shifted. */
   private long shiftTime(long scenarioNanos, int eventIndex) {
     return startNanos
         + scenarioNanos

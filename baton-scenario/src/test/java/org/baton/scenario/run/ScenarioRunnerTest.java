@@ -1,5 +1,6 @@
 package org.baton.scenario.run;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.scenario.TestScenarios.formatScenario;
@@ -158,9 +159,7 @@ class ScenarioRunnerTest {
                 Optional.empty(),
                 1,
                 OptionalInt.empty(),
-                Optional.of(cluster),
-                Optional.empty(),
-                Optional.empty());
+                Optional.of(cluster), Optional.empty(), Optional.empty(), Map.of());
         assertThat(ScenarioRunner.selectArchiveMembers(options, ScenarioReader.read(file)))
             .isEmpty();
         runs.add(() -> ScenarioRunner.runAndCheck(options, new PrintWriter(output)));

@@ -1,5 +1,6 @@
 package org.baton.simulator.mutation;
 
+import org.baton.testing.SourcePatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

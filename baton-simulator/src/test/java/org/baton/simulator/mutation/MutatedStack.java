@@ -1,5 +1,6 @@
 package org.baton.simulator.mutation;
 
+import org.baton.testing.SourcePatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
@@ -56,15 +57,7 @@ final class MutatedStack implements AutoCloseable {
   }
 
   MutatedStack(List<SourcePatch> patches, Path directory) throws IOException {
-    List<String> arguments =
-        new ArrayList<>(List.of("-proc:none", "-cp", CLASS_PATH, "-d", directory.toString()));
-    for (SourcePatch patch : patches) {
-      arguments.add(patch.writeSource(directory).toString());
-    }
-    int exitCode =
-        ToolProvider.getSystemJavaCompiler()
-            .run(null, null, null, arguments.toArray(String[]::new));
-    assertThat(exitCode).as("exit code of the compiler for %s", patches).isZero();
+    SourcePatch.compilePatches(patches, directory);
 
     List<URL> urls = new ArrayList<>(List.of(directory.toUri().toURL()));
     for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {

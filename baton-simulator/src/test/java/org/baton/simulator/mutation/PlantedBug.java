@@ -1,5 +1,6 @@
 package org.baton.simulator.mutation;
 
+import org.baton.testing.SourcePatch;
 import java.util.List;
 
 /** A protocol bug, as a replacement of one fragment of a source file of baton-core. */
