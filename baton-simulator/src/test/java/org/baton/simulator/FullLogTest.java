@@ -52,33 +52,32 @@ final class FullLogTest {
    */
   @Test
   void logWithAThirdOfUndurableBlocksOutlastsHungDisks() {
-    assertOutlastsHungDisks(100, 3_000, Duration.ofMillis(1));
+    assertOutlastsHungDisks(2 << 20, 100);
   }
 
   @Test
   @KnownIssue(
-      value = "H81: a nearly full log has no consecutive chunks for the copy of a large block",
+      value = "H81: the slots that are neither durable nor stable fill the log",
       failure = "timeout of PT15S for: .*")
-  void logWithUndurableBlocksOfSeveralChunksOutlastsHungDisks() {
-    assertOutlastsHungDisks(20, 20_000, Duration.ofMillis(2));
+  void logOutlastsHungDisksForAnyNumberOfSlots() {
+    assertOutlastsHungDisks(224 << 10, 1);
   }
 
-  private static void assertOutlastsHungDisks(
-      int messageCount, int messageBytes, Duration interval) {
+  private static void assertOutlastsHungDisks(long logBytes, int messageCount) {
     assertPasses(
         ClusterSettings.of(5).withHostCount(3).withArchive(new ClusterSettings.Archive(3, 1 << 30)),
         cluster -> {
           List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1, 3, 4);
           Duration stall = Duration.ofMinutes(1);
-          setLogBytes(cluster, senders.getFirst(), 2 << 20);
+          setLogBytes(cluster, senders.getFirst(), logBytes);
           senders.forEach(it -> it.send(new byte[10]));
           cluster.runFor(Duration.ofMillis(500));
           cluster.getMembers().forEach(it -> cluster.getFaults().hangDisk(it, stall));
           cluster.getFaults().crash(cluster.getMembers().get(2), true);
 
           for (int index = 0; index < messageCount; index++) {
-            senders.forEach(it -> it.send(new byte[messageBytes]));
-            cluster.runFor(interval);
+            senders.forEach(it -> it.send(new byte[3000]));
+            cluster.runFor(Duration.ofMillis(1));
           }
           cluster.runFor(stall);
 

@@ -91,7 +91,7 @@ final class TargetDelay {
   private void evaluateMeasurement(long window) {
     long cycleNanos = (long) Math.min(outstandingCostNanos / releasedCost, (double) MAX_NANOS);
     if (isProbing()) {
-      if (releasedCost >= 2 * probeWindow) {
+      if (releasedCost >= 2 * probeWindow && measuredNanos >= 2 * delayNanos) {
         long baseNanos = 2 * cycleNanos - cycleBeforeProbeNanos;
         long estimateNanos = Math.min(MAX_BASE_DIVISOR * baseNanos, HEADROOM_FACTOR * cycleNanos);
         // The halved window has shown that a little more than itself suffices.
@@ -103,17 +103,20 @@ final class TargetDelay {
         applyEstimate(Math.min(HEADROOM_FACTOR * cycleNanos, maxNanos), window);
       }
     } else if (measuredNanos >= delaysBeforeProbe * delayNanos && releasedCost >= window) {
+      cycleBeforeProbeNanos = (long) ((double) window / releasedCost * measuredNanos);
       restartMeasurement(window);
-      cycleBeforeProbeNanos = cycleNanos;
       probeWindow = Math.ceilDiv(window, 2);
       // The senders learn of the probe up to one cycle later.
       earlierCost = window + probeWindow / 2;
     }
   }
 
-  /** One stall can lengthen one estimate, so a rise takes two unless it is obvious. */
+  /**
+   * One stall can lengthen one estimate, so a rise takes two, unless the whole window's cycle was
+   * already too long.
+   */
   private void applyEstimate(long estimateNanos, long window) {
-    boolean isObvious = isProbing() && estimateNanos > 2 * delayNanos;
+    boolean isObvious = isProbing() && estimateNanos > 2 * delayNanos && 4 * cycleBeforeProbeNanos > 5 * delayNanos;
     long maxNanos = Math.max(lastEstimateNanos, isObvious ? 2 * cycleBeforeProbeNanos : delayNanos);
     long nanos = Math.max(Math.min(estimateNanos, maxNanos), Window.MIN_DELAY_NANOS);
     boolean isSettled = 4 * nanos > 3 * delayNanos && estimateNanos <= nanos;
