@@ -116,7 +116,8 @@ final class TargetDelay {
    * already too long.
    */
   private void applyEstimate(long estimateNanos, long window) {
-    boolean isObvious = isProbing() && estimateNanos > 2 * delayNanos && 4 * cycleBeforeProbeNanos > 5 * delayNanos;
+    boolean isObvious =
+        isProbing() && estimateNanos > 2 * delayNanos && 4 * cycleBeforeProbeNanos > 5 * delayNanos;
     long maxNanos = Math.max(lastEstimateNanos, isObvious ? 2 * cycleBeforeProbeNanos : delayNanos);
     long nanos = Math.max(Math.min(estimateNanos, maxNanos), Window.MIN_DELAY_NANOS);
     boolean isSettled = 4 * nanos > 3 * delayNanos && estimateNanos <= nanos;
