@@ -41,6 +41,7 @@ public final class ExecutedSlot {
   private final boolean archivesState;
   private List<DeliveredRun> runs;
   private @Nullable PackedRuns packedRuns;
+  private @Nullable Size size;
   private long logStart;
   private long logEnd;
 
@@ -90,13 +91,18 @@ public final class ExecutedSlot {
     if (packedRuns != null) {
       return packedRuns.getSize();
     }
-    long storedBytes = 0;
-    long uncompressedBytes = 0;
-    for (DeliveredRun run : getRuns()) {
-      storedBytes += run.block().getStoredByteCount() / run.block().getRunCount();
-      uncompressedBytes += run.block().getUncompressedByteCount() / run.block().getRunCount();
+    Size estimate = size;
+    if (estimate == null) {
+      long storedBytes = 0;
+      long uncompressedBytes = 0;
+      for (DeliveredRun run : getRuns()) {
+        storedBytes += run.block().getStoredByteCount() / run.block().getRunCount();
+        uncompressedBytes += run.block().getUncompressedByteCount() / run.block().getRunCount();
+      }
+      estimate = new Size(storedBytes, uncompressedBytes);
+      size = estimate;
     }
-    return new Size(storedBytes, uncompressedBytes);
+    return estimate;
   }
 
   public synchronized long estimateHeapBytes() {

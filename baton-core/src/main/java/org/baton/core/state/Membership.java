@@ -59,7 +59,16 @@ public record Membership(
   }
 
   public Optional<Peer> findMember(long memberId) {
-    return listMembers().stream().filter(member -> member.id() == memberId).findAny();
+    return findPeer(voters, memberId).or(() -> findPeer(learners, memberId));
+  }
+
+  private static Optional<Peer> findPeer(List<Peer> peers, long memberId) {
+    for (Peer peer : peers) {
+      if (peer.id() == memberId) {
+        return Optional.of(peer);
+      }
+    }
+    return Optional.empty();
   }
 
   public Optional<Node> findNode(long nodeId) {

@@ -21,11 +21,12 @@ final class DelegateDirectory {
 
   private final LongObjectHashMap<DelegateAddress> addresses = new LongObjectHashMap<>();
   private final Map<Long, Node> nodes = new HashMap<>();
-  private @Nullable Membership membership;
+  private final LongObjectHashMap<Peer> members = new LongObjectHashMap<>();
 
   /** A recorded delegate may only substitute for a departed one, so it needs a higher term. */
   void updateMembership(Membership newMembership) {
-    membership = newMembership;
+    members.clear();
+    newMembership.listMembers().forEach(member -> members.put(member.id(), member));
     nodes.clear();
     for (Node node : newMembership.nodes()) {
       nodes.put(node.id(), node);
@@ -57,7 +58,7 @@ final class DelegateDirectory {
     Stream<Peer> successors =
         Optional.ofNullable(nodes.get(node.id())).stream()
             .flatMap(it -> it.listSuccessorIds(delegate.id()).stream())
-            .map(id -> requireNonNull(membership).findMember(id).orElseThrow());
+            .map(id -> requireNonNull(members.get(id)));
     return Stream.concat(Stream.of(delegate), successors).limit(maxCount).toList();
   }
 

@@ -1,5 +1,6 @@
 package org.baton.core.node.takeover;
 
+import org.baton.core.state.Membership;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ public final class StandbyLinks implements Links, Group.Events {
   private final Timer timer;
   private final Map<Purpose, List<Peer>> peersByPurpose = new EnumMap<>(Purpose.class);
   private @Nullable Roster roster;
+  private @Nullable Membership membership;
 
   public StandbyLinks(ModuleContext context, Network network) {
     this.network = network;
@@ -32,7 +34,10 @@ public final class StandbyLinks implements Links, Group.Events {
   @Override
   public void onState(GroupState state, Roster newRoster) {
     roster = newRoster;
-    timer.scheduleIfIdle(0);
+    if (!state.membership().equals(membership)) {
+      membership = state.membership();
+      timer.scheduleIfIdle(0);
+    }
   }
 
   @Override
