@@ -183,11 +183,13 @@ final class Delegation {
     LocalMember nodeSide = local.withSelf(Node.createPeer(memory.getNodeId(), local.self()));
     NodeStack node = new NodeStack(nodeSide, delegate, log, guard);
     term = new Term(log, node, follower);
+    local.platform().watchSignals(follower.isPresent() ? memory : null);
     return node;
   }
 
   private void endTerm(Term ended) {
     term = null;
+    local.platform().watchSignals(null);
     ended.node().stop();
     ended.log().getWriter().close();
     formerTerms.add(new FormerTerm(ended.node(), consumer.getExecutedPosition().slotIndex()));

@@ -3,10 +3,8 @@ package org.baton.core.memory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -19,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeMemory implements AutoCloseable {
   public static final long NO_POSITION = -1;
-  public static final int MAX_MESSAGE_BYTES = MessageRing.MAX_MESSAGE_BYTES;
   public static final int MAX_REPORT_BYTES = MemberSlot.MAX_REPORT_BYTES;
 
   private static final long INITIAL_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
@@ -149,6 +146,32 @@ public final class NodeMemory implements AutoCloseable {
     wakeNodeThread();
   }
 
+  /** See {@link NodeRegion#setDeliveryTask}. */
+  public void setDeliveryTask(Runnable deliveryTask) {
+    region.setDeliveryTask(deliveryTask);
+  }
+
+  /**
+   * While this is true, {@link LogWriter#wakeFollowers} wakes the node thread. A member that sets
+   * it then checks {@link #isWakeUpPending}, so one of its threads reads the log.
+   */
+  public void setDelivering(boolean isDelivering) {
+    setOwnWord(Layout.IS_DELIVERING, isDelivering ? 1 : 0);
+  }
+
+  /** Returns true from {@link LogWriter#wakeFollowers} until {@link #answerWakeUp}. */
+  public boolean isWakeUpPending() {
+    return self.isWakeUpPending();
+  }
+
+  /** Precedes a reading of the log. */
+  public synchronized void answerWakeUp() {
+    if (!closed && self.isWakeUpPending()) {
+      self.set(Layout.WAKE_UP_DELAY, self.getPendingWakeUpNanos());
+      self.set(Layout.WAKE_UP_TIME, 0);
+    }
+  }
+
   /** Without heartbeats, this member appears paused although its node thread runs. */
   public void setHeartbeatEnabled(boolean enabled) {
     isHeartbeatEnabled = enabled;
@@ -238,20 +261,40 @@ public final class NodeMemory implements AutoCloseable {
     }
   }
 
-  /**
-   * Queues a message of at most {@link #MAX_MESSAGE_BYTES} for the delegate, or returns false if
-   * the ring is full. Messages arrive in order, and at most once. A message is lost only to the
-   * holder of a term that ends after this call began.
-   */
-  public synchronized boolean offerMessage(int byteCount, Consumer<ByteBuffer> body) {
-    return !closed && self.getRing().offer(byteCount, body);
+  /** Returns this member's slot, which is the only one to whose rings it may write. */
+  public MemberSlot getOwnSlot() {
+    return self;
   }
 
-  /** Wakes the delegate's node thread, unless an earlier signal has not been polled yet. */
+  /** Signals the delegate, unless it will look at the rings of runs anyway. */
+  public void signalRuns() {
+    if (region.getWord(Layout.RUN_SIGNAL) == 0
+        && region.compareAndSetWord(Layout.RUN_SIGNAL, 0, 1)) {
+      signalDelegate();
+    }
+  }
+
+  /** Makes the next {@link #signalRuns} signal. The delegate then looks at the rings once more. */
+  public void awaitRunSignal() {
+    region.setWord(Layout.RUN_SIGNAL, 0);
+  }
+
+  /**
+   * Wakes the delegate's node thread, unless an earlier signal has not been polled yet, or the
+   * delegate is polling.
+   */
   public void signalDelegate() {
     if (!isDelegateSignalled() && region.compareAndSetWord(Layout.DELEGATE_SIGNAL, 0, 1)) {
-      region.wakeThread(Head.readPublisherSlot(region));
+      int delegateIndex = Head.readPublisherSlot(region);
+      if (region.getWord(Layout.getSlotWord(delegateIndex, Layout.IS_POLLING)) == 0) {
+        region.wakeThread(delegateIndex);
+      }
     }
+  }
+
+  /** While this is true, this member checks {@link #isDelegateSignalled} before it sleeps. */
+  public void setPolling(boolean isPolling) {
+    setOwnWord(Layout.IS_POLLING, isPolling ? 1 : 0);
   }
 
   /** Returns true from {@link #signalDelegate} until {@link LogWriter#pollSignal}. */
@@ -264,6 +307,8 @@ public final class NodeMemory implements AutoCloseable {
   public synchronized void close() {
     if (!closed) {
       closed = true;
+      self.getRequestRing().close();
+      self.getRunRing().close();
       region.stopThread();
       closeRegionIfUnused();
     }
@@ -283,7 +328,13 @@ public final class NodeMemory implements AutoCloseable {
   }
 
   void wakeOtherMembers() {
-    region.wakeOtherThreads(getSlotCount());
+    long hostNanos = region.getHostNanos();
+    for (MemberSlot member : listMembers()) {
+      if (member.getMemberId() != self.getMemberId()) {
+        member.announceWakeUp(hostNanos);
+      }
+    }
+    region.wakeOtherDeliveryThreads(getSlotCount());
   }
 
   synchronized void closePin(Pin pin) {

@@ -2,6 +2,7 @@ package org.baton.core.service;
 
 import java.util.List;
 import java.util.Optional;
+import org.baton.core.block.SealedRun;
 import org.baton.core.slot.Position;
 import org.baton.core.state.Membership;
 import org.baton.spi.Service;
@@ -50,6 +51,19 @@ public interface NodeMembers {
    * Until the slot is decided, {@link Events#onAcknowledged} reports any higher count.
    */
   int countAcknowledgements(Position slot);
+
+  /**
+   * Takes what the followers have sent, within the turn's budget. The caller releases the runs.
+   * Unless there are none, the caller must ask again, because the followers do not signal
+   * meanwhile.
+   */
+  List<SealedRun> takeFollowerRuns();
+
+  /**
+   * Returns the median time that the followers take to read the log after a wake-up, or 0 if there
+   * are none. It grows when they wait for CPUs.
+   */
+  long getWakeUpNanos();
 
   /** The notifications. */
   interface Events {

@@ -157,15 +157,9 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     consecutiveBypassCount = 0;
   }
 
-  /** Takes ownership of a follower's run. */
-  public void addRun(SealedRun run) {
-    unsentRuns.add(run);
-    scheduleSend();
-  }
-
   /**
    * Sends what the members have queued, at once if this node is idle. A busy one sends a batch with
-   * each vote, when its followers have just run, so the timer expires only if a slot is late.
+   * each vote, so the timer expires only if a slot is late.
    */
   public void scheduleSend() {
     timer.scheduleIfIdle(lastBatchNanos + 3 * interval.getNanos() / 2 - clock.getNanos());
@@ -370,6 +364,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     if (!canSend) {
       return;
     }
+    boolean hasFollowerRuns = unsentRuns.addAll(members.takeFollowerRuns());
     SealedRun ownRun = ownSends.pollRun();
     while (ownRun != null && unsentRuns.add(ownRun) && ownRun.isFull()) {
       ownRun = ownSends.pollRun();
@@ -377,7 +372,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     while (!unsentRuns.isEmpty()) {
       sendBatch();
     }
-    if (ownRun != null) {
+    if (hasFollowerRuns || ownRun != null) {
       // Polling again later costs one wake-up. An empty poll now would cost two.
       scheduleSend();
     }
