@@ -68,11 +68,11 @@ public final class MemberSlot {
   }
 
   /**
-   * Returns how long the member took to read the log after its last wake-up, or how long it is
-   * taking now if that is longer.
+   * Returns how long the member took to read the log after the last wake-up that it has answered.
+   * A paused member thus keeps its usual value.
    */
   public long getWakeUpDelayNanos() {
-    return Math.max(get(Layout.WAKE_UP_DELAY), getPendingWakeUpNanos());
+    return get(Layout.WAKE_UP_DELAY);
   }
 
   /** See {@link NodeRegion#isThreadWaiting}. */

@@ -21,7 +21,6 @@ final class ProposalPacer {
   /** So many undecided slots delay no further one, because waiting for votes costs no CPU time. */
   private static final int PIPELINE_DEPTH = 4;
 
-  private final long crowdedIntervalNanos;
   private final Duration timerSlack;
   private final BatchInterval interval;
   private final SlotCost cost;
@@ -36,7 +35,6 @@ final class ProposalPacer {
 
   ProposalPacer(ModuleContext context, LocalMember local, SlotCost cost) {
     this.timerSlack = local.config().batchInterval();
-    this.crowdedIntervalNanos = local.platform().getCrowding().getSlotIntervalNanos();
     this.interval = local.batchInterval();
     this.cost = cost;
     this.log = context.require(SlotExchange.SERVICE);
@@ -45,8 +43,7 @@ final class ProposalPacer {
   }
 
   void configure(LogSettings settings) {
-    minIntervalNanos =
-        Math.max(Math.max(settings.minIntervalNanos(), timerSlack.toNanos()), crowdedIntervalNanos);
+    minIntervalNanos = Math.max(settings.minIntervalNanos(), timerSlack.toNanos());
   }
 
   /** A proposal that is not urgent waits one interval for runs, whose slot then carries it. */

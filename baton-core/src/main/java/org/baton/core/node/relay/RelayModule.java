@@ -1,5 +1,6 @@
 package org.baton.core.node.relay;
 
+import org.baton.core.service.NodeMembers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   private final Peer self;
   private final SlotExchange log;
   private final Links links;
+  private final NodeMembers members;
   private final Channel<RelayMessage> channel;
   private final RelayTimeout timeout;
   private final SlotCost cost = new SlotCost();
@@ -63,6 +65,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     this.self = local.self();
     this.proposer = self;
     this.log = context.require(SlotExchange.SERVICE);
+    this.members = context.require(NodeMembers.SERVICE);
     this.links = context.require(Links.SERVICE);
     this.channel = new Channel<>(context, ChannelIds.RELAY, RelayMessage.class, this::onMessage);
     this.timeout = new RelayTimeout(context, local.config().batchInterval());
@@ -120,7 +123,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     if (source.equals(self)) {
       proposer = self;
       lastProposedIndex = slotIndex;
-      cost.recordProposal();
+      cost.recordProposal(members.getWakeUpNanos());
       log.sendSlot(slotIndex, getGroups().getDirectMembers(), false);
       log.sendSlot(slotIndex, getGroups().getRelays(), true);
       trackSentSlot(slotIndex, getGroups().getProposerChildren(), getGroups().getRelays());

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Measures for how long a slot occupies the proposer's protocol thread, which is the busiest one.
- * That is an elapsed time, so it includes waits for a core.
+ * Measures for how long a slot occupies the proposer's protocol thread, which is the busiest one,
+ * or the cores that its followers share. Both are elapsed times, so they include waits for a core.
  */
 final class SlotCost {
   /** A slot, a vote and a decision each take a system call. */
@@ -19,11 +19,12 @@ final class SlotCost {
 
   private long minNanos = MIN_NANOS_PER_CHILD;
   private long threadNanos;
+  private long wakeUpNanos;
   private long slotThreadNanos;
   private boolean isSlotTurn;
 
   long getNanos() {
-    return Math.max(minNanos, threadNanos);
+    return Math.max(minNanos, Math.max(threadNanos, wakeUpNanos));
   }
 
   void setChildCount(int childCount) {
@@ -40,7 +41,9 @@ final class SlotCost {
     isSlotTurn = false;
   }
 
-  void recordProposal() {
+  /** {@code wakeUpDelayNanos} grows with the work that the followers do for each slot. */
+  void recordProposal(long wakeUpDelayNanos) {
+    wakeUpNanos = updateEstimate(wakeUpNanos, wakeUpDelayNanos);
     threadNanos = updateEstimate(threadNanos, slotThreadNanos);
     slotThreadNanos = 0;
     markSlotTurn();
