@@ -75,6 +75,6 @@ public final class BulkChannel<H> {
     if (decodedHeaders.size() == MAX_CACHED_HEADERS) {
       decodedHeaders.clear();
     }
-    return decodedHeaders.computeIfAbsent(ByteBuffer.wrap(bytes), key -> codec.decode(key.array()));
+    return decodedHeaders.computeIfAbsent(ByteBuffer.wrap(bytes), _ -> codec.decode(bytes));
   }
 }
