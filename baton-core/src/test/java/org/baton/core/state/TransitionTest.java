@@ -11,6 +11,7 @@ import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRecord.State;
 import org.baton.api.SwapRequest;
+import org.baton.core.platform.Release;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -200,7 +201,9 @@ class TransitionTest {
   }
 
   private static List<Joiner> toJoiners(List<Peer> members) {
-    return members.stream().map(member -> new Joiner(member, member.id())).toList();
+    return members.stream()
+        .map(member -> new Joiner(member, member.id(), Release.CURRENT))
+        .toList();
   }
 
   private void evict(long memberId) {

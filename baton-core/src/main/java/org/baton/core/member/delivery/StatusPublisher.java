@@ -17,6 +17,7 @@ import org.baton.core.slot.SlotEvent;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.PendingSwap;
+import org.baton.core.state.UpgradeStatus;
 import org.baton.core.storage.record.LogEntry;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ProtocolModule;
@@ -169,6 +170,15 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
   /** Thread-safe. */
   public List<Departure> listExecutedDepartures() {
     return status.departures();
+  }
+
+  /** Thread-safe. */
+  public UpgradeStatus getUpgradeStatus() {
+    return finalState.getUpgradeStatus();
+  }
+
+  public Optional<GroupState> findExecutedState() {
+    return Optional.ofNullable(state);
   }
 
   public SendResolver getResolver() {

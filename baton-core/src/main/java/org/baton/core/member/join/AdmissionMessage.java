@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.core.member.service.OwnNode;
+import org.baton.core.platform.Release;
 import org.baton.core.service.NodeChoice;
 
 /**
@@ -17,7 +18,8 @@ sealed interface AdmissionMessage {
       boolean hasState,
       Optional<Long> groupId,
       NodeChoice choice,
-      FoundingSettings settings)
+      FoundingSettings settings,
+      Release release)
       implements AdmissionMessage {}
 
   /**
