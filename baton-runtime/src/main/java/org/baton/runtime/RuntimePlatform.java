@@ -40,7 +40,6 @@ final class RuntimePlatform implements Platform {
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
 
   /** bin/member-options sets the property. */
-  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final Crowding CROWDING =
       new Crowding(Integer.getInteger("baton.membersPerCore", 0));
 
