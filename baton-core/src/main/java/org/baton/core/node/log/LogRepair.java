@@ -84,6 +84,11 @@ final class LogRepair {
     catchUpSource = source;
   }
 
+  /** The route has delivered the next slot, so no catch-up is in progress. */
+  void recordPush() {
+    catchUpSource = null;
+  }
+
   /** A new epoch has started. If its predecessor had to be pulled, it probably has to be, too. */
   void continueCatchUp() {
     if (catchUpSource != null) {

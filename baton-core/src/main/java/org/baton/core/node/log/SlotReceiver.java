@@ -64,6 +64,7 @@ final class SlotReceiver {
     if (log.find(slot.index()) != null
         && log.contains(slot.getPosition())
         && log.markRelayed(slot.index())) {
+      repair.recordPush();
       events.onSlot(slot.index(), source, push.isRelayRequested());
     }
     return true;
