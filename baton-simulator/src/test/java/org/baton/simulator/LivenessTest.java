@@ -83,16 +83,25 @@ final class LivenessTest {
         });
   }
 
-  /** At most two of the eight survivors are paused at a time. */
+  @Test
+  void removesACrashWithin5SecondsWhilePausesKeepChangingTheLeader() {
+    crashLeaderAndPauseSuccessors(Duration.ofMillis(100));
+  }
+
   @Test
   @KnownIssue(
       value = "O1: each new leader pauses before it has committed the view",
       failure = "\\[the crashed member is removed\\] .*")
-  void removesACrashWithin5SecondsWhilePausesKeepChangingTheLeader() {
+  void removesACrashWithin5SecondsWhilePausesKeepChangingTheLeaderAtALongerRoundTrip() {
+    crashLeaderAndPauseSuccessors(Duration.ofMillis(200));
+  }
+
+  /** At most two of the eight survivors are paused at a time. */
+  private static void crashLeaderAndPauseSuccessors(Duration roundTrip) {
     Scripts.assertPasses(
         9,
         cluster -> {
-          Scripts.setRoundTrip(cluster, Duration.ofMillis(100));
+          Scripts.setRoundTrip(cluster, roundTrip);
           SimulatedMember crashed = Scripts.getLeader(cluster);
           cluster.getFaults().crash(crashed, true);
           for (int millis = 0; millis < 5000; millis += 10) {
