@@ -9,4 +9,4 @@
 **No fix was tried.** Excusing any stopped node would let one local failure protect a module that loses every block on 400 nodes, which breaks the promise that such a module is rolled back.
 An exact rule needs to know which nodes' routes pass through the stopped one, and only the module knows its routes.
 
-**Test.** `ForcedRestartLoadTest.gridThatFailsOnOneOfThreeHostsIsNotRolledBack` is the expected failure.
+**Test.** `RestartModuleFaultTest.gridThatFailsOnOneOfFourRunningHostsIsNotRolledBack` is the expected failure. Three hosts pass since the changes to the choice of writers and to the batching, whichever host fails; the audit is unchanged.

@@ -230,15 +230,24 @@ final class RestartModuleFaultTest {
   }
 
   @Test
+  void gridThatFailsOnOneOfThreeRunningHostsIsNotRolledBack() {
+    assertGridOutlastsLocalFailure(3, 0);
+  }
+
+  @Test
   @KnownIssue(
       value = "O38: one node without the module leaves half of a small grid to the repair",
       failure = ".*host-shared.* to contain: \\[grid@.*")
-  void gridThatFailsOnOneOfThreeRunningHostsIsNotRolledBack() {
+  void gridThatFailsOnOneOfFourRunningHostsIsNotRolledBack() {
+    assertGridOutlastsLocalFailure(4, 1);
+  }
+
+  private void assertGridOutlastsLocalFailure(int hostCount, int faultyIndex) {
     runScript(
-        createSettings(3).withHostCount(3),
+        createSettings(hostCount).withHostCount(hostCount),
         cluster -> {
           ModuleSpec module = installModule(cluster, "grid");
-          failOn(cluster.getMembers().getFirst());
+          failOn(cluster.getMembers().get(faultyIndex));
           // Each view change creates new instances.
           SoleVoterTest.leave(cluster, joinMember(cluster));
           cluster.runFor(TIMEOUT);
