@@ -23,7 +23,6 @@ import org.baton.core.platform.Platform;
 import org.baton.core.platform.Platform.ThreadRole;
 import org.baton.core.text.PlainText;
 import org.baton.core.text.PlainTextLogger;
-import org.baton.core.timing.Crowding;
 import org.baton.runtime.disk.FileDisk;
 import org.baton.runtime.disk.SpoolFiles;
 import org.baton.runtime.memory.DeliveryThread;
@@ -40,8 +39,7 @@ final class RuntimePlatform implements Platform {
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
 
   /** bin/member-options sets the property. */
-  private static final Crowding CROWDING =
-      new Crowding(Integer.getInteger("baton.membersPerCore", 0));
+  private static final int MEMBERS_PER_CORE = Math.max(Integer.getInteger("baton.membersPerCore", 1), 1);
 
   private final TcpNetwork network;
   private final @Nullable FileDisk disk;
@@ -143,8 +141,8 @@ final class RuntimePlatform implements Platform {
   }
 
   @Override
-  public Crowding getCrowding() {
-    return CROWDING;
+  public int getMembersPerCore() {
+    return MEMBERS_PER_CORE;
   }
 
   @Override

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import org.baton.core.state.Command.Credit;
-import org.baton.core.timing.Crowding;
 
 /**
  * The cost that all senders together may have beyond the pace: what the pace passes in one target
@@ -47,8 +46,8 @@ public final class Window {
   private long idleCostPerVoter = MIN_COST_PER_VOTER;
 
   /** With longer slots, the window needs more and grows more slowly. */
-  public void setCrowding(Crowding crowding) {
-    idleCostPerVoter = MIN_COST_PER_VOTER * Math.max(1, crowding.membersPerCore());
+  public void setMembersPerCore(int membersPerCore) {
+    idleCostPerVoter = MIN_COST_PER_VOTER * membersPerCore;
   }
 
   public void setVoterCount(int voterCount) {

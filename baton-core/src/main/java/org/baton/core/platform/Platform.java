@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.baton.core.memory.NodeMemory;
-import org.baton.core.timing.Crowding;
 import org.baton.core.timing.TimingConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +35,9 @@ public interface Platform {
     return Release.CURRENT;
   }
 
-  default Crowding getCrowding() {
-    return Crowding.NONE;
+  /** Returns at least 1. The flow control lets members that share a core wait for it. */
+  default int getMembersPerCore() {
+    return 1;
   }
 
   /** Returns the time after which the loops of one turn of the protocol thread stop. */

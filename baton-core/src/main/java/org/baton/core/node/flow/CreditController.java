@@ -10,7 +10,6 @@ import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.core.credit.Window;
 import org.baton.core.state.Command.Credit;
-import org.baton.core.timing.Crowding;
 
 /** Turns the voters' reports into credits. Every node follows the pace, because any may lead. */
 final class CreditController {
@@ -36,9 +35,9 @@ final class CreditController {
   private long paceAdvanceNanos;
   private long saturationNanos;
 
-  void setCrowding(Crowding crowding) {
-    pace.setCrowding(crowding);
-    window.setCrowding(crowding);
+  void setMembersPerCore(int membersPerCore) {
+    pace.setMembersPerCore(membersPerCore);
+    window.setMembersPerCore(membersPerCore);
   }
 
   void setVoters(List<Peer> voters) {

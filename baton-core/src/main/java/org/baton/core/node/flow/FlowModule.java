@@ -90,7 +90,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
 
     credit = lastCredit;
     controller.followCredit(lastCredit, 0);
-    controller.setCrowding(local.platform().getCrowding());
+    controller.setMembersPerCore(local.platform().getMembersPerCore());
     context.subscribe(Group.SERVICE, this);
     context.subscribe(SlotExchange.SERVICE, this);
     context.subscribe(SyncedSlots.SERVICE, _ -> recordDurablePoint());

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.baton.api.Peer;
-import org.baton.core.timing.Crowding;
 import org.baton.core.timing.TimingConfig;
 
 /**
@@ -53,8 +52,8 @@ final class Pace {
   private long inactivityNanos = INACTIVITY_NANOS;
 
   /** A healthy member that shares its core may not run for several slots. */
-  void setCrowding(Crowding crowding) {
-    inactivityNanos = INACTIVITY_NANOS * Math.max(1, crowding.membersPerCore());
+  void setMembersPerCore(int membersPerCore) {
+    inactivityNanos = INACTIVITY_NANOS * membersPerCore;
   }
 
   void setVoters(List<Peer> members) {
