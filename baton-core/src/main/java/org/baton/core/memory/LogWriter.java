@@ -172,9 +172,13 @@ public final class LogWriter extends LogView {
   public boolean commit() {
     NodeState state = head.state();
     long floor = Math.max(nextFloor, nextStart);
-    if (getEnd() != state.end() || floor != state.floor() || nextStart != state.start() || nextCheckpoint != state.checkpoint()) {
+    if (getEnd() != state.end()
+        || floor != state.floor()
+        || nextStart != state.start()
+        || nextCheckpoint != state.checkpoint()) {
       var next =
-          new NodeState(state.term(), state.delegateId(), nextStart, nextCheckpoint, floor, getEnd());
+          new NodeState(
+              state.term(), state.delegateId(), nextStart, nextCheckpoint, floor, getEnd());
       Head published = isOpen() ? memory.publish(head, next, segmentAddress) : null;
       if (published == null) {
         return false;

@@ -68,8 +68,8 @@ public final class MemberSlot {
   }
 
   /**
-   * Returns how long the member took to read the log after the last wake-up that it has answered.
-   * A paused member thus keeps its usual value.
+   * Returns how long the member took to read the log after the last wake-up that it has answered. A
+   * paused member thus keeps its usual value.
    */
   public long getWakeUpDelayNanos() {
     return get(Layout.WAKE_UP_DELAY);

@@ -1,6 +1,5 @@
 package org.baton.core.node.relay;
 
-import org.baton.core.service.NodeMembers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import org.baton.api.Peer;
 import org.baton.core.node.leaf.Delay;
 import org.baton.core.service.Group;
 import org.baton.core.service.Lanes;
+import org.baton.core.service.NodeMembers;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.slot.SmallGroups;

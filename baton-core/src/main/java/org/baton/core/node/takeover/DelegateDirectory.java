@@ -12,7 +12,6 @@ import org.baton.api.Peer;
 import org.baton.core.service.DelegateAddress;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
-import org.jspecify.annotations.Nullable;
 
 /** The delegate of each node: the holder of the highest term in the group's state or in a frame. */
 final class DelegateDirectory {

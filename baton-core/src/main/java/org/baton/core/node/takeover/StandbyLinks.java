@@ -1,6 +1,5 @@
 package org.baton.core.node.takeover;
 
-import org.baton.core.state.Membership;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.core.service.Group;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Membership;
 import org.baton.core.system.Links;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
