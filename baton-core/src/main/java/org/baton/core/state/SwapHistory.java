@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.core.platform.Release;
 import org.baton.spi.codec.Codec;
 
 /**
@@ -138,7 +139,10 @@ public record SwapHistory(
     return UUID.nameUUIDFromBytes(id.getBytes(UTF_8)).getLeastSignificantBits();
   }
 
+  /** The result decides what is retained, so it must not change with a later level's fields. */
   private static int countBytes(List<Entry> entries) {
-    return entries.stream().mapToInt(entry -> ENTRY_CODEC.encode(entry).length).sum();
+    return entries.stream()
+        .mapToInt(entry -> ENTRY_CODEC.encodeAtLevel(entry, Release.FIRST_LEVEL).length)
+        .sum();
   }
 }

@@ -13,6 +13,7 @@ import org.baton.core.service.Lanes;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.Position;
 import org.baton.core.slot.RunSequence;
+import org.baton.core.slot.StateHashes;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Round;
@@ -32,6 +33,7 @@ class ReplicaTest {
           new Roster(VOTERS.getFirst(), VOTERS, List.of(), new Roles(VOTERS, List.of())),
           createStub(Clock.class, () -> nowNanos),
           createStub(Lanes.class, () -> true),
+          new StateHashes(),
           createStub(Replica.Observer.class, () -> 1));
 
   @Test
