@@ -1,8 +1,6 @@
 package org.baton.simulator.mutation;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.List;
 
 /** A protocol bug, as a replacement of one fragment of a source file of baton-core. */
 enum PlantedBug {
@@ -143,17 +141,10 @@ enum PlantedBug {
     };
   }
 
-  /** Writes the patched source file to {@code directory}, and returns its path. */
-  Path writePatchedSource(Path directory) throws IOException {
-    Path file =
-        Path.of(System.getProperty("baton.home"), "baton-core/src/main/java/org/baton/core")
-            .resolve(className + ".java");
-    String source = Files.readString(file);
-    int index = source.indexOf(original);
-    if (index < 0 || index != source.lastIndexOf(original)) {
-      throw new IllegalStateException(this + " needs exactly one '" + original + "' in " + file);
-    }
-    return Files.writeString(
-        directory.resolve(file.getFileName()), source.replace(original, replacement));
+  /** The state's hash would end a member before its history could show the bug to the checker. */
+  List<SourcePatch> listPatches() {
+    return List.of(
+        new SourcePatch(className, original, replacement),
+        new SourcePatch("slot/StateHashes", "hashesBySlot.put(slotIndex, hash);", "hash = 0;"));
   }
 }

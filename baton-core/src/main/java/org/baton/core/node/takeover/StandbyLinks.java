@@ -8,6 +8,7 @@ import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.core.service.Group;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Membership;
 import org.baton.core.system.Links;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
@@ -22,6 +23,7 @@ public final class StandbyLinks implements Links, Group.Events {
   private final Timer timer;
   private final Map<Purpose, List<Peer>> peersByPurpose = new EnumMap<>(Purpose.class);
   private @Nullable Roster roster;
+  private @Nullable Membership membership;
 
   public StandbyLinks(ModuleContext context, Network network) {
     this.network = network;
@@ -32,7 +34,10 @@ public final class StandbyLinks implements Links, Group.Events {
   @Override
   public void onState(GroupState state, Roster newRoster) {
     roster = newRoster;
-    timer.scheduleIfIdle(0);
+    if (!state.membership().equals(membership)) {
+      membership = state.membership();
+      timer.scheduleIfIdle(0);
+    }
   }
 
   @Override
