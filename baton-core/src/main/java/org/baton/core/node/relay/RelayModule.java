@@ -11,6 +11,7 @@ import org.baton.api.Peer;
 import org.baton.core.node.leaf.Delay;
 import org.baton.core.service.Group;
 import org.baton.core.service.Lanes;
+import org.baton.core.service.NodeMembers;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.slot.SmallGroups;
@@ -42,6 +43,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   private final Peer self;
   private final SlotExchange log;
   private final Links links;
+  private final NodeMembers members;
   private final Channel<RelayMessage> channel;
   private final RelayTimeout timeout;
   private final SlotCost cost = new SlotCost();
@@ -64,6 +66,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     this.self = local.self();
     this.proposer = self;
     this.log = context.require(SlotExchange.SERVICE);
+    this.members = context.require(NodeMembers.SERVICE);
     this.links = context.require(Links.SERVICE);
     this.channel = new Channel<>(context, ChannelIds.RELAY, RelayMessage.class, this::onMessage);
     this.timeout = new RelayTimeout(context, local.config().batchInterval());
@@ -122,7 +125,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     if (source.equals(self)) {
       proposer = self;
       lastProposedIndex = slotIndex;
-      cost.recordProposal();
+      cost.recordProposal(members.getWakeUpNanos());
       log.sendSlot(slotIndex, getGroups().getDirectMembers(), false);
       log.sendSlot(slotIndex, getGroups().getRelays(), true);
       trackSentSlot(slotIndex, getGroups().getProposerChildren(), getGroups().getRelays());
