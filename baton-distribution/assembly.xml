@@ -29,6 +29,7 @@
       <excludes>
         <exclude>bin/build.sh</exclude>
         <exclude>bin/package</exclude>
+        <exclude>bin/record-level</exclude>
         <exclude>bin/verify*</exclude>
         <exclude>**/target/**</exclude>
         <exclude>**/__pycache__/**</exclude>

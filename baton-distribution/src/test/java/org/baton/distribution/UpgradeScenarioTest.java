@@ -13,7 +13,7 @@ class UpgradeScenarioTest {
   /** Host 0 has both releases when all members are killed, and they restart on another mix. */
   private static final String SCENARIO =
       """
-      {"members": 6, "members_per_host": 2, "duration_s": 24,
+      {"members": 6, "members_per_host": 2, "duration_s": 13,
        "rate": [{"at_s": 0, "messages_per_s": 500}],
        "events": [
          {"at_s": 1, "action": "upgrade", "target": [1, 2, 3]},
@@ -21,9 +21,9 @@ class UpgradeScenarioTest {
          {"at_s": 5, "action": "kill", "target": "all"},
          {"at_s": 6, "action": "restart", "target": [0, 1, 4], "build": "new"},
          {"at_s": 6, "action": "restart", "target": [2, 3, 5], "build": "old"},
-         {"at_s": 20, "action": "upgrade"},
-         {"at_s": 21, "action": "finalize"},
-         {"at_s": 22, "action": "swap", "module": "total_order", "expect": {"outcome": "complete"}}],
+         {"at_s": 8, "action": "upgrade"},
+         {"at_s": 9, "action": "finalize"},
+         {"at_s": 10, "action": "swap", "module": "total_order", "expect": {"outcome": "complete"}}],
        "expect": {"invariants": ["total_order", "accepted_delivered"]}}
       """;
 

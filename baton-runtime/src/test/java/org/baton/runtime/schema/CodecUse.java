@@ -17,8 +17,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** A class literal from which the product creates a codec or a channel. */
-record CodecUse(Class<?> type, Kind kind, Optional<Integer> channelId) {
+/** A class literal from which the product creates a codec or a channel.
+ *
+ * @param userName the simple name of the top-level class that has the literal
+ */
+record CodecUse(Class<?> type, Kind kind, Optional<Integer> channelId, String userName) {
   enum Kind {
     CODEC,
     FIXED_LAYOUT,
@@ -39,7 +42,7 @@ record CodecUse(Class<?> type, Kind kind, Optional<Integer> channelId) {
         Stream<Path> files = Files.walk(jar == null ? location : jar.getPath("/"))) {
       List<CodecUse> uses = new ArrayList<>();
       for (Path file : files.filter(it -> it.toString().endsWith(".class")).toList()) {
-        addUses(readInstructions(file), uses);
+        addUses(file.getFileName().toString().replaceFirst("[$.].*", ""), readInstructions(file), uses);
       }
       return uses;
     }
@@ -52,7 +55,7 @@ record CodecUse(Class<?> type, Kind kind, Optional<Integer> channelId) {
         .toList();
   }
 
-  private static void addUses(List<CodeElement> code, List<CodecUse> uses)
+  private static void addUses(String userName, List<CodeElement> code, List<CodecUse> uses)
       throws ReflectiveOperationException {
     ClassDesc literal = null;
     Optional<Integer> precedingInteger = Optional.empty();
@@ -68,7 +71,7 @@ record CodecUse(Class<?> type, Kind kind, Optional<Integer> channelId) {
         Optional<Kind> kind = classifyCall(call);
         if (kind.isPresent()) {
           Class<?> type = Class.forName(literal.packageName() + "." + literal.displayName());
-          uses.add(new CodecUse(type, kind.get(), precedingInteger));
+          uses.add(new CodecUse(type, kind.get(), precedingInteger, userName));
         }
         literal = null;
       }
@@ -85,6 +88,9 @@ record CodecUse(Class<?> type, Kind kind, Optional<Integer> channelId) {
     if (owner.equals(CODEC_CLASS)) {
       return Optional.of(call.name().equalsString("of") ? Kind.CODEC : Kind.FIXED_LAYOUT);
     }
-    return CHANNEL_CLASSES.contains(owner) ? Optional.of(Kind.CHANNEL) : Optional.empty();
+    if (owner.endsWith("/FileTransfer")) {
+ return Optional.of(Kind.CODEC);
+}
+ return CHANNEL_CLASSES.contains(owner) ? Optional.of(Kind.CHANNEL) : Optional.empty();
   }
 }

@@ -1,5 +1,10 @@
 package org.baton.runtime.schema;
 
+import org.baton.core.platform.Release;
+import java.util.stream.Stream;
+import org.baton.spi.codec.Since;
+import java.lang.reflect.Field;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -30,6 +35,21 @@ final class Samples {
     }
   }
 
+  static boolean existsAt(AnnotatedElement element, int level) {
+    Since since = element.getAnnotation(Since.class);
+    return since == null || since.value() <= level;
+  }
+
+  static List<Class<?>> listVariants(Class<?> type, int level) {
+    return Stream.of(type.getPermittedSubclasses()).filter(it -> existsAt(it, level)).toList();
+  }
+
+  static List<Enum<?>> listConstants(Class<?> type, int level) {
+    List<String> names =
+        Stream.of(type.getDeclaredFields()).filter(it -> existsAt(it, level)).map(Field::getName).toList();
+    return Stream.of(type.getEnumConstants()).<Enum<?>>map(it -> (Enum<?>) it).filter(it -> names.contains(it.name())).toList();
+  }
+
   private static Object createValue(Type type, int number) {
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
@@ -44,10 +64,10 @@ final class Samples {
       return createRecord(plain);
     }
     if (plain.isEnum()) {
-      return plain.getEnumConstants()[Math.min(1, plain.getEnumConstants().length - 1)];
+      return listConstants(plain, Release.FIRST_LEVEL).stream().limit(2).toList().getLast();
     }
     if (plain.isSealed()) {
-      List<Class<?>> variants = List.of(plain.getPermittedSubclasses());
+      List<Class<?>> variants = listVariants(plain, Release.FIRST_LEVEL);
       return createRecord(Collections.min(variants, Comparator.comparing(Class::getSimpleName)));
     }
     return switch (plain.getSimpleName()) {

@@ -1,5 +1,6 @@
 package org.baton.runtime.schema;
 
+import java.util.Set;
 import static java.util.stream.Collectors.joining;
 
 import java.lang.reflect.ParameterizedType;
@@ -18,6 +19,18 @@ import org.baton.spi.codec.MalformedMessageException;
 final class Schema {
   private final Map<String, List<String>> entries = new TreeMap<>();
   private final Map<String, Class<?>> types = new HashMap<>();
+
+  private final int level;
+
+  /** Creates a schema with the parts of every level. */
+  Schema() {
+    this(Integer.MAX_VALUE);
+  }
+
+  /** Omits the parts of later feature levels. */
+  Schema(int level) {
+    this.level = level;
+  }
 
   void addUse(CodecUse use) {
     String name = addType(use.type(), use.kind() == CodecUse.Kind.FIXED_LAYOUT);
@@ -62,6 +75,12 @@ final class Schema {
     return brokenLines;
   }
 
+  /** Returns the lines of a released level that are not exactly the same here. */
+  List<String> listChangedLines(String releasedText) {
+    Set<String> lines = Set.copyOf(toText().lines().toList());
+    return releasedText.lines().filter(line -> !lines.contains(line)).toList();
+  }
+
   /** Adds {@code type} and the types that it contains, and returns its name. */
   private String addType(Type type, boolean fixed) {
     if (type instanceof ParameterizedType generic) {
@@ -79,18 +98,18 @@ final class Schema {
     if (plain.isRecord()) {
       entries.put(
           prefix + "record",
-          Stream.of(plain.getRecordComponents())
+          Stream.of(plain.getRecordComponents()).filter(it -> Samples.existsAt(it, level))
               .map(it -> addType(it.getGenericType(), fixed) + " " + it.getName())
               .toList());
       addConstant(prefix + "sample", encodeSample(plain, fixed));
     } else if (plain.isEnum()) {
       entries.put(
           prefix + "enum",
-          Stream.of(plain.getEnumConstants()).map(it -> ((Enum<?>) it).name()).toList());
+          Samples.listConstants(plain, level).stream().map(Enum::name).toList());
     } else if (plain.isSealed()) {
       entries.put(
           prefix + "sealed",
-          Stream.of(plain.getPermittedSubclasses())
+          Samples.listVariants(plain, level).stream()
               .map(it -> addType(it, fixed))
               .sorted()
               .toList());
@@ -98,9 +117,9 @@ final class Schema {
     return name;
   }
 
-  private static <T> String encodeSample(Class<T> type, boolean fixed) {
+  private <T> String encodeSample(Class<T> type, boolean fixed) {
     Codec<T> codec = fixed ? Codec.ofFixedLayout(type) : Codec.of(type);
-    return HexFormat.of().formatHex(codec.encode(Samples.createRecord(type)));
+    return HexFormat.of().formatHex(codec.encodeAtLevel(Samples.createRecord(type), level));
   }
 
   private static boolean isDecodable(Class<?> type, String hex) {

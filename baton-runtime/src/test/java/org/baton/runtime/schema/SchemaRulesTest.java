@@ -29,8 +29,8 @@ class SchemaRulesTest {
 
   @BeforeEach
   void addTypes() {
-    schema.addUse(new CodecUse(Envelope.class, CodecUse.Kind.CHANNEL, Optional.of(7)));
-    schema.addUse(new CodecUse(Signed.class, CodecUse.Kind.FIXED_LAYOUT, Optional.empty()));
+    schema.addUse(new CodecUse(Envelope.class, CodecUse.Kind.CHANNEL, Optional.of(7), ""));
+    schema.addUse(new CodecUse(Signed.class, CodecUse.Kind.FIXED_LAYOUT, Optional.empty(), ""));
   }
 
   /** {@code $} stands for the name of this class. */

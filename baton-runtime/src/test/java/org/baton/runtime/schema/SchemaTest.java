@@ -1,5 +1,8 @@
 package org.baton.runtime.schema;
 
+import org.baton.testing.RecordedLevels;
+import org.baton.core.platform.Release;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
@@ -23,6 +26,11 @@ import org.junit.jupiter.api.Test;
 /** Compares every control message and stored record with schema.txt. See docs/formats.md. */
 class SchemaTest {
   private static final Path FILE = Path.of("src/test/schema.txt");
+  private static final String LEVEL_FILE = "schema.txt";
+
+  /** Two releases share no memory, so the records of these classes belong to no level. */
+  private static final Set<String> SHARED_MEMORY_USERS = Set.of("ReportCodec", "RingMessages", "StreamEncoder", "TakeoverLog");
+
   private static final List<CodecUse> USES = new ArrayList<>();
 
   @BeforeAll
@@ -43,7 +51,7 @@ class SchemaTest {
 
   @Test
   void schemaIsCompatibleAndRecorded() throws IOException {
-    Schema schema = createSchema();
+    Schema schema = fillSchema(new Schema(), USES);
     String update = System.getProperty("baton.schema", "");
     if (!update.equals("replace")) {
       assertThat(schema.listBrokenLines(Files.readString(FILE)))
@@ -58,9 +66,26 @@ class SchemaTest {
         .hasContent(schema.toText());
   }
 
-  private static Schema createSchema() {
-    Schema schema = new Schema();
-    USES.forEach(schema::addUse);
+  @Test
+  void releasedLevelsAreUnchanged() throws IOException {
+    List<CodecUse> uses = USES.stream().filter(use -> !SHARED_MEMORY_USERS.contains(use.userName())).toList();
+    Release release = Release.CURRENT;
+    if (RecordedLevels.isRecording()) {
+      Files.writeString(
+          RecordedLevels.createFile(release.maxLevel(), LEVEL_FILE),
+          fillSchema(new Schema(release.maxLevel()), uses).toText());
+    }
+    for (int level : RecordedLevels.listReleased(release.minLevel(), release.maxLevel())) {
+      assertThat(
+              fillSchema(new Schema(level), uses)
+                  .listChangedLines(Files.readString(RecordedLevels.getFile(level, LEVEL_FILE))))
+          .as("the changes to level %d; a new part needs @Since, see docs/upgrading.md", level)
+          .isEmpty();
+    }
+  }
+
+  private static Schema fillSchema(Schema schema, List<CodecUse> uses) {
+    uses.forEach(schema::addUse);
     for (FixedModule module : FixedModule.values()) {
       schema.addConstant("FixedModule." + module + " id", module.getIdentity().id());
     }

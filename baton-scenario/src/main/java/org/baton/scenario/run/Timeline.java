@@ -125,7 +125,7 @@ final class Timeline {
           new Occurrence(
               event, repetition, createSelector(event, repetition, dueNanos), historyClock, log);
       if (event.action() instanceof Action.Upgrade(Action.Build build)) {
-        runSerialized(event, dueNanos, () -> upgrades.upgradeHosts(occurrence, build));
+        runSerialized(event, dueNanos, () -> upgradeHosts(occurrence, build));
       } else if (event.action() instanceof Action.Finalize) {
         runSerialized(event, dueNanos, () -> upgrades.finalizeLevel(occurrence));
       } else if (!(event.action() instanceof Action.Swap swap)) {
@@ -136,6 +136,13 @@ final class Timeline {
         return;
       }
     }
+  }
+
+  /** Selects the targets again, once the earlier restarts and removals are complete. */
+  private void upgradeHosts(Occurrence due, Action.Build build) throws IOException, InterruptedException {
+    upgrades.awaitStableGroup();
+    TargetSelector selector = createSelector(due.event(), due.repetition(), System.nanoTime());
+    upgrades.upgradeHosts(new Occurrence(due.event(), due.repetition(), selector, historyClock, log), build);
   }
 
   private boolean runSerializedSwap(Occurrence occurrence, Action.Swap swap, long dueNanos)

@@ -34,6 +34,10 @@ final class UpgradeDriver {
     this.display = display;
   }
 
+  void awaitStableGroup() throws IOException, InterruptedException {
+    awaitCondition("a view of all running members", group::isViewStable);
+  }
+
   /** Takes the leader's host last, and skips the members that already run {@code build}. */
   void upgradeHosts(Occurrence occurrence, Action.Build build) throws IOException, InterruptedException {
     int leaderHost = occurrence.selector().selectMembers(List.of(Target.Role.LEADER)).getFirst() / membersPerHost;
