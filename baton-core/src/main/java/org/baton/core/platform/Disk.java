@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * A member's data directory: a flat set of append-only files. Every method blocks. Threads may use
+ * A member's data directory: a flat set of files that are written in order. Every method blocks. Threads may use
  * different files at the same time.
  *
  * <p>A power loss keeps a file's bytes up to its last {@link File#sync}; later bytes may be missing
@@ -36,6 +36,12 @@ public interface Disk {
 
   /** Opens a file for reading, or throws {@link java.nio.file.NoSuchFileException}. */
   File openFile(String name) throws IOException;
+
+  /**
+   * Opens a file whose {@link File#append} starts at offset 0. The caller must stay within the
+   * file's size. A power loss may keep any of the old, new or wrong bytes where a write is not synced.
+   */
+  File openForOverwriting(String name) throws IOException;
 
   /** Replaces {@code target} atomically. Open files stay usable. */
   void renameFile(String source, String target) throws IOException;

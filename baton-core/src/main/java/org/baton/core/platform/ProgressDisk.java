@@ -50,6 +50,11 @@ public final class ProgressDisk implements Disk {
   }
 
   @Override
+  public File openForOverwriting(String name) throws IOException {
+    return new ProgressFile(reportProgress(disk).openForOverwriting(name));
+  }
+
+  @Override
   public void renameFile(String source, String target) throws IOException {
     reportProgress(disk).renameFile(source, target);
   }

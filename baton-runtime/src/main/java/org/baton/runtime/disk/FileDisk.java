@@ -3,6 +3,7 @@ package org.baton.runtime.disk;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -216,6 +217,13 @@ public final class FileDisk implements Disk, Closeable {
           awaitDirectory().lock() == null
               ? SharedReaders.openFile(path)
               : GradualDeletion.openForReading(path));
+    }
+  }
+
+  @Override
+  public File openForOverwriting(String name) throws IOException {
+    try (Call _ = beginDirectoryCall()) {
+      return new ChannelFile(FileChannel.open(resolveForWriting(name), WRITE));
     }
   }
 

@@ -119,6 +119,32 @@ class LinkedBackupTest {
         .contains("the segment is missing");
   }
 
+  @Test
+  void linkedSegmentWithZerosGetsNoFurtherEntry() throws IOException {
+    try (FileDisk disk = FileDisk.open(dataDirectory);
+        ArchiveWriter writer = new Archive(disk, "g1").createWriter(ArchivePosition.ORIGIN, 4000)) {
+      for (int slot = 1; slot <= 5; slot++) {
+        writer.append(new ArchivePosition(slot, slot), List.of(), ByteBuffer.allocate(100));
+        writer.sync();
+        while (writer.getSpare().needsZeros()) {
+          writer.getSpare().addZeros();
+        }
+        if (slot < 3) {
+          writer.endSegment();
+        } else if (slot == 3) {
+          for (String name : disk.listFiles()) {
+            Files.createLink(backupDirectory.resolve(name), dataDirectory.resolve(name));
+          }
+        }
+      }
+    }
+
+    assertThat(List.of(inspectArchive(backupDirectory), inspectArchive(dataDirectory)))
+        .allMatch(state -> state.damage().isEmpty() && state.warnings().isEmpty())
+        .map(state -> state.end().slotIndex())
+        .containsExactly(3L, 5L);
+  }
+
   private static ArchiveState inspectArchive(Path directory) throws IOException {
     try (FileDisk disk = FileDisk.openReadOnly(directory)) {
       return new Archive(disk, "g1").inspect();

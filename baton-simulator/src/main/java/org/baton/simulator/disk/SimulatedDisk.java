@@ -46,6 +46,9 @@ public final class SimulatedDisk implements Disk {
     int size;
     int syncedSize;
 
+    /** The offsets that were overwritten since the last sync. */
+    final BitSet dirtyOffsets = new BitSet();
+
     /** The offsets that a failed sync has left readable, and that no later sync writes. */
     final BitSet unwrittenOffsets = new BitSet();
   }
@@ -110,6 +113,7 @@ public final class SimulatedDisk implements Disk {
   private static void tearUnsyncedBytes(Content content, RandomGenerator random) {
     content.unwrittenOffsets.stream().forEach(offset -> content.bytes[offset] = 0);
     content.unwrittenOffsets.clear();
+    tearOverwrittenBytes(content, random);
     if (random.nextBoolean()) {
       content.size = random.nextInt(content.syncedSize, content.size + 1);
     }
@@ -122,6 +126,19 @@ public final class SimulatedDisk implements Disk {
           (byte) (random.nextBoolean() ? 0 : random.nextInt()));
     }
     content.syncedSize = content.size;
+  }
+
+  /** Only zeros are ever overwritten, so a lost sector has zeros again, or garbage. */
+  private static void tearOverwrittenBytes(Content content, RandomGenerator random) {
+    BitSet dirty = content.dirtyOffsets;
+    double lossRate = dirty.isEmpty() || random.nextBoolean() ? 0 : random.nextDouble();
+    for (int start = dirty.nextSetBit(0), end; start >= 0; start = dirty.nextSetBit(end)) {
+      end = Math.min(dirty.nextClearBit(start), (start / SECTOR_BYTES + 1) * SECTOR_BYTES);
+      if (random.nextDouble() < lossRate) {
+        Arrays.fill(content.bytes, start, end, (byte) (random.nextBoolean() ? 0 : random.nextInt()));
+      }
+    }
+    dirty.clear();
   }
 
   /** Returns a disk with the files' current content, all of it durable, like a backup. */
@@ -222,12 +239,17 @@ public final class SimulatedDisk implements Disk {
     }
     var content = new Content();
     changeDirectory(directory -> directory.put(name, content));
-    return new OpenFile(content);
+    return new OpenFile(content, false);
   }
 
   @Override
   public File openFile(String name) throws IOException {
-    return new OpenFile(requireFile(name));
+    return new OpenFile(requireFile(name), false);
+  }
+
+  @Override
+  public File openForOverwriting(String name) throws IOException {
+    return new OpenFile(requireFile(name), true);
   }
 
   @Override
@@ -285,11 +307,13 @@ public final class SimulatedDisk implements Disk {
 
   private final class OpenFile implements File {
     private final Content content;
+    private final boolean overwrites;
     private final int powerLossCountAtOpen = powerLossCount;
     private boolean closed;
     private int appendOffset;
 
-    OpenFile(Content content) {
+    OpenFile(Content content, boolean overwrites) {
+      this.overwrites = overwrites;
       this.content = content;
       openFileCount++;
     }
@@ -318,6 +342,10 @@ public final class SimulatedDisk implements Disk {
         content.size = appendOffset;
       }
       for (ByteBuffer source : sources) {
+        if (overwrites) {
+          overwrite(source);
+          continue;
+        }
         long freeBytes = getUsableBytes();
         int length = Math.clamp(freeBytes, 0, source.remaining());
         if (content.size + length > content.bytes.length) {
@@ -333,6 +361,15 @@ public final class SimulatedDisk implements Disk {
       }
     }
 
+    private void overwrite(ByteBuffer source) {
+      int end = appendOffset + source.remaining();
+      source.get(content.bytes, appendOffset, end - appendOffset);
+      content.dirtyOffsets.set(appendOffset, end);
+      content.size = Math.max(content.size, end);
+      writtenBytes += end - appendOffset;
+      appendOffset = end;
+    }
+
     @Override
     public void sync() throws IOException {
       checkOpen();
@@ -341,8 +378,11 @@ public final class SimulatedDisk implements Disk {
       content.syncedSize = content.size;
       if (failsSyncs) {
         content.unwrittenOffsets.set(firstDirtyOffset, content.size);
+        content.unwrittenOffsets.or(content.dirtyOffsets);
+        content.dirtyOffsets.clear();
         throw new IOException("Input/output error");
       }
+      content.dirtyOffsets.clear();
     }
 
     @Override

@@ -64,6 +64,12 @@ final class ArchiveFixture {
     writer.append(getPosition(slot), List.of(block), ByteBuffer.wrap(createContent(slot)));
   }
 
+  static void fillSpare(ArchiveWriter writer) throws IOException {
+    while (writer.getSpare().needsZeros()) {
+      writer.getSpare().addZeros();
+    }
+  }
+
   /** Three consecutive slots share one block. */
   private static ByteBuffer createBlock(long slot) {
     return ByteBuffer.allocate(Long.BYTES).putLong(0, ~(slot / 3));

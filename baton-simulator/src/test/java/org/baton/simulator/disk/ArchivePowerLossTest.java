@@ -2,6 +2,8 @@ package org.baton.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Random;
@@ -15,14 +17,15 @@ import org.junit.jupiter.api.Test;
 class ArchivePowerLossTest {
   private static final int SEED_COUNT = 12;
 
-  @Test
-  void keepsEverySyncedEntryAndReportsNoDamage() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsEverySyncedEntryAndReportsNoDamage(boolean preallocates) throws IOException {
     int tornTailCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       boolean completed = false;
       for (int operationCount = 0; !completed; operationCount++) {
         var fixture = new ArchiveFixture(new SimulatedDisk());
-        var workload = new Workload(fixture);
+        var workload = new Workload(fixture, preallocates);
         fixture.disk.failAfter(operationCount);
         completed = workload.runUntilFailure(new Random(seed));
         fixture.disk.losePower(createRandom(seed, operationCount));
@@ -105,11 +108,13 @@ class ArchivePowerLossTest {
   /** Appends, syncs, snapshots and deletes at random. */
   private static final class Workload {
     final ArchiveFixture fixture;
+    final boolean preallocates;
 
     /** The last slot that the archive has confirmed, or -1 before its first snapshot. */
     long durableSlot = -1;
 
-    Workload(ArchiveFixture fixture) {
+    Workload(ArchiveFixture fixture, boolean preallocates) {
+      this.preallocates = preallocates;
       this.fixture = fixture;
     }
 
@@ -122,6 +127,9 @@ class ArchivePowerLossTest {
       durableSlot = 0;
       for (int slot = 1; slot <= 40; slot++) {
         ArchiveFixture.appendSlot(writer, slot);
+        if (preallocates) {
+          ArchiveFixture.fillSpare(writer);
+        }
         if (random.nextInt(3) == 0) {
           durableSlot = writer.sync().slotIndex();
         }

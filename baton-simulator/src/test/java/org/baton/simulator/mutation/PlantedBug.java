@@ -95,7 +95,7 @@ enum PlantedBug {
   DIRECTORY_ANSWERS_FOR_REUSED_NAME(
       "member/restart/DirectoryMatching", "|| hasOtherDirectory(owner, entry)", "|| true"),
   TRUNCATED_FILE_COUNTS_AS_SYNCED(
-      "storage/segment/RecordWriter", "actualSize != appendedSize", "false"),
+      "storage/segment/RecordWriter", "actualSize != fileSize", "false"),
   PROVISIONAL_STATE_IS_FINAL(
       "member/service/DurabilityGate",
       "isGenerationFinal = !state.isProvisional()",

@@ -33,6 +33,9 @@ final class ArchiveFiles {
 
   private static final long MAX_SEGMENT_BYTES = 64 << 20;
 
+  /** With less free space than this many segments, the archive keeps no spare one. */
+  private static final int MIN_FREE_SEGMENT_COUNT = 16;
+
   /**
    * What one sync makes durable.
    *
@@ -67,6 +70,7 @@ final class ArchiveFiles {
   private final HistoryRetention retention;
   private final Archive archive;
   private final ArchiveWriter writer;
+  private final long segmentBytes;
   private final CompressionPolicy compression;
   private final Generation generation;
   private final EndMark.Writer endMarks;
@@ -93,9 +97,8 @@ final class ArchiveFiles {
     catalog.retireGenerations(durability::isSupersededAttempt, platform.getEpochSeconds());
     retention.trimHistory(0);
     usableBytes = disk.getUsableBytes();
-    writer =
-        archive.createWriter(
-            start, Math.min(local.config().snapshotIntervalBytes(), MAX_SEGMENT_BYTES));
+    segmentBytes = Math.min(local.config().snapshotIntervalBytes(), MAX_SEGMENT_BYTES);
+    writer = archive.createWriter(start, segmentBytes);
     compression =
         new CompressionPolicy(
             local.config().compression(), local.platform().getNetwork().getAllocator());
@@ -172,12 +175,35 @@ final class ArchiveFiles {
   ArchiveFiles audit(long requiredBytes) throws IOException {
     disk.syncDirectory();
     disk.verifyFiles();
+    if (!hasSpaceForSpare()) {
+      writer.getSpare().discard();
+    }
     if (supersedesOthers && !onlyArchive) {
       retireObsoleteFiles();
     }
     freeSpace(requiredBytes);
     measureSpace();
     return this;
+  }
+
+  /** Does not block. */
+  boolean needsSpareSegment() {
+    return writer.getSpare().needsZeros() && hasSpaceForSpare();
+  }
+
+  /** Takes one step. A failure only costs the spare, because the segments have their own syncs. */
+  ArchiveFiles extendSpareSegment() throws IOException {
+    try {
+      writer.getSpare().addZeros();
+    } catch (IOException _) {
+      writer.getSpare().discard();
+    }
+    measureSpace();
+    return this;
+  }
+
+  private boolean hasSpaceForSpare() {
+    return usableBytes >= MIN_FREE_SEGMENT_COUNT * segmentBytes;
   }
 
   /** Does not block. */

@@ -44,6 +44,9 @@ final class ArchiveSession {
   /** Under load, each batch has the durable mark, and a write of its own would delay the next. */
   static final long DURABLE_MARK_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
+  /** Zeros take at most a fifth of the disk's time. A slow disk thus gets fewer spare segments. */
+  private static final int SPARE_PAUSE_FACTOR = 4;
+
   private record QueuedEntry(ArchivePosition position, PendingEntry entry, long byteCount) {}
 
   private final LocalMember local;
@@ -75,6 +78,7 @@ final class ArchiveSession {
   private long nextAuditNanos;
   private long lastRequiredBytes;
   private long roomNanos;
+  private long nextSpareStepNanos = Long.MIN_VALUE;
   private long nextMarkNanos = Long.MIN_VALUE;
   private long batchLimitBytes = MIN_BATCH_LIMIT_BYTES;
   private boolean lastSnapshotFailed;
@@ -299,6 +303,7 @@ final class ArchiveSession {
       startDurableMark(open);
       startSnapshot(open);
       startAudit(open);
+      startSpareStep(open);
     }
   }
 
@@ -451,6 +456,24 @@ final class ArchiveSession {
       lastRequiredBytes = requiredBytes;
       nextAuditNanos = clock.getNanos() + AuditedDisk.INTERVAL_NANOS;
       auditQueue.run(() -> open.audit(requiredBytes), _ -> continueWork(), this::fail);
+    }
+  }
+
+  /** With a backlog, the disk's bandwidth matters more than the time of a sync. */
+  private void startSpareStep(ArchiveFiles open) {
+    long startNanos = clock.getNanos();
+    if (!auditQueue.isBusy()
+        && startNanos >= nextSpareStepNanos
+        && backlogBytes < MIN_BATCH_LIMIT_BYTES
+        && open.needsSpareSegment()) {
+      auditQueue.run(
+          open::extendSpareSegment,
+          _ -> {
+            long endNanos = clock.getNanos();
+            nextSpareStepNanos = endNanos + SPARE_PAUSE_FACTOR * (endNanos - startNanos);
+            continueWork();
+          },
+          this::fail);
     }
   }
 

@@ -88,7 +88,16 @@ final class AuditedDisk implements Disk {
 
   @Override
   public File createFile(String name) throws IOException {
-    CountingFile file = new CountingFile(disk.createFile(name));
+    return trackTemporaryFile(name, disk.createFile(name));
+  }
+
+  @Override
+  public File openForOverwriting(String name) throws IOException {
+    return trackTemporaryFile(name, disk.openForOverwriting(name));
+  }
+
+  private File trackTemporaryFile(String name, File opened) {
+    CountingFile file = new CountingFile(opened);
     temporaryFiles.put(name, file);
     return file;
   }

@@ -35,6 +35,11 @@ final class SpoolOverlay implements Disk, Closeable {
   }
 
   @Override
+  public File openForOverwriting(String name) throws IOException {
+    throw new IOException("the copied file " + name + " cannot be overwritten");
+  }
+
+  @Override
   public File createFile(String name) throws IOException {
     SeekableByteChannel channel = platform.createSpoolFile();
     addedFiles.put(name, channel);

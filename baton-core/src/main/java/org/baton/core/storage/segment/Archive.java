@@ -19,7 +19,7 @@ import org.baton.core.storage.segment.RecordHeader.RecordKind;
 /**
  * One gapless run of slots on a disk, with snapshots. Its files are {@code
  * NAME-SLOT-INDEX.segment}, which holds the entries after that position, and {@code
- * NAME-SLOT-INDEX.snapshot}. One process writes an archive, and nothing is ever overwritten, so
+ * NAME-SLOT-INDEX.snapshot}. One process writes an archive, and no record is ever overwritten, so
  * recovery only reads. Every method blocks, and any thread may call it.
  *
  * <p>A segment that no restart needs is retired: it becomes a {@link HistoryFile}, which only the
@@ -233,15 +233,7 @@ public final class Archive {
   }
 
   RecordWriter createSegment(ArchivePosition start) throws IOException {
-    RecordWriter segment = RecordWriter.create(disk, getSegmentName(start), start);
-    try {
-      segment.publish();
-      return segment;
-    } catch (IOException e) {
-      try (segment) {
-        throw e;
-      }
-    }
+    return RecordWriter.createSegment(disk, getSegmentName(start), start);
   }
 
   RecordReader openSegment(ArchivePosition start) throws IOException {

@@ -65,10 +65,11 @@ final class ArchiveInspection {
     syncedEnd = start;
     try (ArchiveReader reader = archive.readAfterSlot(start.slotIndex())) {
       readEntries(reader);
-      if (reader.getTornBytes() > 0) {
+      long tornBytes = reader.countTornBytes();
+      if (tornBytes > 0) {
         warnings.add(
             "archive %s ends with %d bytes of an incomplete write after %s, which are ignored"
-                .formatted(archive.getName(), reader.getTornBytes(), reader.getPosition()));
+                .formatted(archive.getName(), tornBytes, reader.getPosition()));
       }
     } catch (IOException e) {
       damage = describeDamage(e);

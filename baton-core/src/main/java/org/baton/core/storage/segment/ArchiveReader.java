@@ -184,8 +184,8 @@ public final class ArchiveReader implements Closeable {
   }
 
   /** Returns the size of the incomplete write at the end, once {@link #readNext} returned null. */
-  long getTornBytes() {
-    return segment.getRemainingBytes();
+  long countTornBytes() throws IOException {
+    return segment.countRemainingBytes();
   }
 
   @Override

@@ -15,6 +15,7 @@ public final class ArchiveWriter implements Closeable {
   private final Archive archive;
   private final long segmentBytes;
   private final WriteGuard guard;
+  private final SpareSegment spare;
   private RecordWriter segment;
   private SegmentBlocks segmentBlocks = new SegmentBlocks();
   private ArchivePosition segmentStart;
@@ -27,9 +28,17 @@ public final class ArchiveWriter implements Closeable {
     this.segmentBytes = segmentBytes;
     guard = new WriteGuard("archive " + archive.getName());
     segment = archive.createSegment(start);
+    // No later segment needs this name.
+    String spareName = archive.getSegmentName(start) + RecordWriter.TEMPORARY_SUFFIX;
+    spare = new SpareSegment(archive.getDisk(), spareName, segmentBytes);
     segmentStart = start;
     end = start;
     syncedEnd = start;
+  }
+
+  /** The writer uses it for a segment once the caller has filled it. */
+  public SpareSegment getSpare() {
+    return spare;
   }
 
   /**
@@ -44,6 +53,9 @@ public final class ArchiveWriter implements Closeable {
     endFullSegment();
     guard.runWrite(
         () -> {
+          if (!end.isAfter(syncedEnd)) {
+            segment = segment.detachFromLinks();
+          }
           ByteBuffer table = segmentBlocks.queueBlocks(segment, position, blocks);
           segment.appendRecord(RecordKind.DATA, position, table, payload);
           end = position;
@@ -92,20 +104,24 @@ public final class ArchiveWriter implements Closeable {
 
   private void startNextSegment() throws IOException {
     syncSegment();
-    RecordWriter next = archive.createSegment(end);
+    RecordWriter next = spare.tryCreateSegment(archive.getSegmentName(end), end);
+    next = next == null ? archive.createSegment(end) : next;
     try (RecordWriter previous = segment) {
       segment = next;
       segmentBlocks = new SegmentBlocks();
       segmentStart = end;
       previous.endSegment(end);
     }
+    spare.enable();
   }
 
   /** Does not sync. */
   @Override
   public void close() throws IOException {
     if (guard.markClosed()) {
-      segment.close();
+      try (RecordWriter _ = segment) {
+        spare.discard();
+      }
     }
   }
 }

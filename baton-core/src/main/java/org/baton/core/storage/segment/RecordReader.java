@@ -3,6 +3,7 @@ package org.baton.core.storage.segment;
 import static org.baton.core.storage.segment.RecordHeader.FORMAT_VERSION;
 import static org.baton.core.storage.segment.RecordHeader.MIN_FORMAT_VERSION;
 
+import java.util.Arrays;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,9 +14,13 @@ import org.baton.core.state.ArchivePosition;
 import org.baton.core.storage.segment.RecordHeader.RecordKind;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the records of a published file, up to the size that it had when it was opened. */
+/**
+ * Reads the records of a published file, up to the size that it had when it was opened. A segment
+ * may end with zeros, which its writer is replacing.
+ */
 final class RecordReader implements Closeable {
   private static final int SCAN_BYTES = 1 << 20;
+  private static final byte[] ZEROS = new byte[64 << 10];
 
   private final String name;
   private final String originalName;
@@ -137,21 +142,38 @@ final class RecordReader implements Closeable {
     return formatVersion;
   }
 
-  long getRemainingBytes() {
-    return size - offset;
+  /** Returns the number of unread bytes, without the zeros at the end. */
+  long countRemainingBytes() throws IOException {
+    byte[] bytes = new byte[(int) Math.min(size - offset, ZEROS.length)];
+    for (long end = size; end > offset; end -= bytes.length) {
+      int length = (int) Math.min(end - offset, bytes.length);
+      file.read(end - length, ByteBuffer.wrap(bytes, 0, length));
+      if (!Arrays.equals(bytes, 0, length, ZEROS, 0, length)) {
+        int zeroCount = 0;
+        while (bytes[length - 1 - zeroCount] == 0) {
+          zeroCount++;
+        }
+        return end - zeroCount - offset;
+      }
+    }
+    return 0;
   }
 
   /**
    * Tells whether the unread bytes contain a record that is written only after a sync. If so, the
-   * invalid record before it was once durable: it is corrupt, not torn by a power loss.
+   * invalid record before it was once durable: it is corrupt, not torn by a power loss. It is read
+   * again, because a writer may have added both since the first attempt.
    */
   boolean hasLaterSyncProof() throws IOException {
-    return findLastHeader(kind -> kind == RecordKind.SYNCED || kind == RecordKind.END).isPresent();
+    return findLastHeader(kind -> kind == RecordKind.SYNCED || kind == RecordKind.END).isPresent()
+        && readRecordAt(offset) == null;
   }
 
   /** Searches the unread bytes from their end, so a corrupt record hides no later header. */
   Optional<RecordHeader> findLastHeader(Predicate<RecordKind> condition) throws IOException {
-    for (long end = size; end - offset >= RecordHeader.BYTES; end -= SCAN_BYTES) {
+    // A header may end with zeros.
+    long lastEnd = Math.min(offset + countRemainingBytes() + RecordHeader.BYTES, size);
+    for (long end = lastEnd; end - offset >= RecordHeader.BYTES; end -= SCAN_BYTES) {
       long start = Math.max(offset, end - SCAN_BYTES - RecordHeader.BYTES + 1);
       ByteBuffer bytes = readBytes(start, (int) (end - start));
       for (int index = bytes.limit() - RecordHeader.BYTES; index >= 0; index--) {
