@@ -33,6 +33,9 @@ final class ArchiveFiles {
 
   private static final long MAX_SEGMENT_BYTES = 64 << 20;
 
+  /** A smaller segment ends so soon that the syncs of its creation outweigh those of its entries. */
+  private static final long MIN_SPARE_BYTES = 64 << 10;
+
   /** With less free space than this many segments, the archive keeps no spare one. */
   private static final int MIN_FREE_SEGMENT_COUNT = 16;
 
@@ -188,7 +191,7 @@ final class ArchiveFiles {
 
   /** Does not block. */
   boolean needsSpareSegment() {
-    return writer.getSpare().needsZeros() && hasSpaceForSpare();
+    return writer.getSpare().needsZeros() && segmentBytes >= MIN_SPARE_BYTES && hasSpaceForSpare();
   }
 
   /** Takes one step. A failure only costs the spare, because the segments have their own syncs. */
