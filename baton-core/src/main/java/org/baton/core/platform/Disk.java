@@ -6,8 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * A member's data directory: a flat set of files that are written in order. Every method blocks. Threads may use
- * different files at the same time.
+ * A member's data directory: a flat set of files that are written in order. Every method blocks.
+ * Threads may use different files at the same time.
  *
  * <p>A power loss keeps a file's bytes up to its last {@link File#sync}; later bytes may be missing
  * or wrong. Each creation, rename or deletion since the last {@link #syncDirectory} may be undone.
@@ -39,7 +39,8 @@ public interface Disk {
 
   /**
    * Opens a file whose {@link File#append} starts at offset 0. The caller must stay within the
-   * file's size. A power loss may keep any of the old, new or wrong bytes where a write is not synced.
+   * file's size. A power loss may keep any of the old, new or wrong bytes where a write is not
+   * synced.
    */
   File openForOverwriting(String name) throws IOException;
 

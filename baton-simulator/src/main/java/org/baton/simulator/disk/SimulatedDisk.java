@@ -135,7 +135,8 @@ public final class SimulatedDisk implements Disk {
     for (int start = dirty.nextSetBit(0), end; start >= 0; start = dirty.nextSetBit(end)) {
       end = Math.min(dirty.nextClearBit(start), (start / SECTOR_BYTES + 1) * SECTOR_BYTES);
       if (random.nextDouble() < lossRate) {
-        Arrays.fill(content.bytes, start, end, (byte) (random.nextBoolean() ? 0 : random.nextInt()));
+        Arrays.fill(
+            content.bytes, start, end, (byte) (random.nextBoolean() ? 0 : random.nextInt()));
       }
     }
     dirty.clear();

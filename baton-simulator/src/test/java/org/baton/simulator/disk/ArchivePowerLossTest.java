@@ -2,8 +2,6 @@ package org.baton.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Random;
@@ -12,6 +10,8 @@ import org.baton.core.storage.segment.ArchiveState;
 import org.baton.core.storage.segment.ArchiveWriter;
 import org.baton.core.storage.segment.RecordFiles;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cuts the power after every disk operation of a workload, with several outcomes each. */
 class ArchivePowerLossTest {

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.simulator.disk.ArchiveFixture.getPosition;
 
-import org.baton.core.storage.segment.Archive;
-import org.baton.core.platform.Disk;
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.baton.core.platform.Disk;
+import org.baton.core.storage.segment.Archive;
 import org.baton.core.storage.segment.ArchiveReader;
 import org.baton.core.storage.segment.ArchiveState;
 import org.baton.core.storage.segment.ArchiveWriter;
@@ -75,7 +75,8 @@ class PreallocatedSegmentTest {
   void truncationFailsTheNextWrite(int size) {
     disk.truncateFile(findLastFile(".segment"), size);
 
-    assertThatThrownBy(() -> syncSlot(LAST_SLOT + 1)).hasMessageContaining("has " + size + " bytes");
+    assertThatThrownBy(() -> syncSlot(LAST_SLOT + 1))
+        .hasMessageContaining("has " + size + " bytes");
   }
 
   /** The writer adds an entry and its marker right after the reader has found zeros there. */

@@ -33,7 +33,9 @@ final class ArchiveFiles {
 
   private static final long MAX_SEGMENT_BYTES = 64 << 20;
 
-  /** A smaller segment ends so soon that the syncs of its creation outweigh those of its entries. */
+  /**
+   * A smaller segment ends so soon that the syncs of its creation outweigh those of its entries.
+   */
   private static final long MIN_SPARE_BYTES = 64 << 10;
 
   /** With less free space than this many segments, the archive keeps no spare one. */

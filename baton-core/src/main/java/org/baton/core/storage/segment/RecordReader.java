@@ -3,10 +3,10 @@ package org.baton.core.storage.segment;
 import static org.baton.core.storage.segment.RecordHeader.FORMAT_VERSION;
 import static org.baton.core.storage.segment.RecordHeader.MIN_FORMAT_VERSION;
 
-import java.util.Arrays;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.baton.core.platform.Disk;

@@ -1,6 +1,5 @@
 package org.baton.core.storage.segment;
 
-import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,6 +8,7 @@ import java.util.List;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.storage.segment.RecordHeader.RecordKind;
+import org.jspecify.annotations.Nullable;
 
 /** Appends records to a new file, which has a temporary name until it is published. */
 final class RecordWriter implements Closeable {
@@ -161,8 +161,8 @@ final class RecordWriter implements Closeable {
 
   /**
    * Appends {@code END} to a published segment, which declares that its directory has a successor.
-   * That is false for a backup by hard links, so a linked file is replaced with a copy. Without space
-   * for that, the segment gets no {@code END}, as after a crash.
+   * That is false for a backup by hard links, so a linked file is replaced with a copy. Without
+   * space for that, the segment gets no {@code END}, as after a crash.
    */
   void endSegment(ArchivePosition end) throws IOException {
     if (!disk.hasOtherLinks(name)) {
@@ -176,8 +176,9 @@ final class RecordWriter implements Closeable {
   }
 
   /**
-   * Returns the writer that continues this published segment. A backup that read a linked file while
-   * its zeros are replaced could get a gap before later records, so a copy replaces such a file.
+   * Returns the writer that continues this published segment. A backup that read a linked file
+   * while its zeros are replaced could get a gap before later records, so a copy replaces such a
+   * file.
    */
   RecordWriter detachFromLinks() throws IOException {
     if (overwriter == null || !disk.hasOtherLinks(name) || !hasSpaceForCopy()) {
