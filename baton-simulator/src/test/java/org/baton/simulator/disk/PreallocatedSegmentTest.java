@@ -139,7 +139,7 @@ class PreallocatedSegmentTest {
   private Object syncAfterZeroHeader(Object result, Object[] arguments) throws IOException {
     if (arguments != null
         && arguments[1] instanceof ByteBuffer bytes
-        && Arrays.equals(bytes.array(), new byte[32])) {
+        && bytes.duplicate().clear().equals(ByteBuffer.allocate(32))) {
       syncSlot(LAST_SLOT + 1);
     }
     return result;
