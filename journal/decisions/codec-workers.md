@@ -56,7 +56,7 @@ With the later batch interval, 12 members on 16 CPUs of a loaded machine had a p
 With 32 hosts of one member on the 32 cores, at 100,000 messages/s, the p50 was 34.3 ms without workers, 30.9 from 8 KiB, and 34.1 for any size, on 25.5 to 25.7 cores.
 The samples of each ranged over 7 to 10 ms, so this shows only that nothing got worse.
 
-A task from 4 to 32 KiB, and any larger one on a single CPU, runs on the protocol thread, but after the turn's frames are written. A proposal, a vote or a relayed block therefore does not wait for it.
+On a single CPU, the protocol thread runs every task.
 
 On 40 virtual machines, a thread's wake-up often waited milliseconds for the hypervisor. An idle protocol thread therefore takes back a task that no worker has started after 0.25 ms.
 On the idle machine that changed nothing (9.83 against 9.96 ms). It was not measured by itself on the 40 machines.
@@ -76,5 +76,7 @@ At 700,000 messages/s with 8 members on 16 CPUs, spreading cost the workers 3.38
 
 - **Other zstd parameters.** zstd is over three quarters of the workers' time. A minimum match of 6 or 7 bytes and hash tables from 2^6 to 2^11 entries changed its speed by less than the machine's noise,
   and lowered the ratio from 2.95 to between 2.91 and 2.06. The binding cannot combine a negative level with Huffman coding.
+- **Running the tasks from 4 to 32 KiB after the turn's frames,** so that no proposal or vote waits for them. The 12 members had a p50 of 5.49 ms, against 5.26 without it and 5.16 with workers from 8 KiB
+  (six samples each, from 4.5 to 7.2). The result needs a further turn. It was removed again.
 - **Counting passes.** We expected the nine copies and checksums to matter. In the workers, all of them together took under a tenth of the time. Two are gone, because that was simple:
   the writer's decompression, and the merge of a single own batch.

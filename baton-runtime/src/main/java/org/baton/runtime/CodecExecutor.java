@@ -3,8 +3,6 @@ package org.baton.runtime;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -13,14 +11,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The threads that compress and decompress for the protocol thread. A hypervisor can delay their
+<<<<<<< ours
  * wake-up by milliseconds, so an idle protocol thread takes back a task that has not started. It
  * also runs the smaller tasks, but after its turn, so that no frame waits for them. See
+=======
+ * wake-up by milliseconds, so an idle protocol thread takes back a task that has not started. See
+>>>>>>> theirs
  * journal/decisions/codec-workers.md.
  */
 final class CodecExecutor implements Executor {
-  /** A smaller task takes less time than the further turn that its result may need. */
-  private static final int MIN_DEFERRED_BYTES = 4 << 10;
-
   /** Handing off smaller tasks costs CPU time, and shortens no latency. */
   private static final int MIN_OFFLOADED_BYTES = 32 << 10;
 
@@ -52,7 +51,6 @@ final class CodecExecutor implements Executor {
     }
   }
 
-  private final Queue<Runnable> deferredTasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger runningCount = new AtomicInteger();
   private final ThreadPoolExecutor pool;
   private final boolean hasSingleCpu;
@@ -72,17 +70,7 @@ final class CodecExecutor implements Executor {
 
   /** See {@link org.baton.core.platform.Platform#getCodecExecutor}. */
   Executor selectExecutor(int byteCount) {
-    if (byteCount < MIN_DEFERRED_BYTES || pool.isShutdown()) {
-      return Runnable::run;
-    }
-    return byteCount < MIN_OFFLOADED_BYTES || hasSingleCpu ? deferredTasks::add : this;
-  }
-
-  /** The protocol thread calls this once the frames of its turn are written. */
-  void runDeferredTasks() {
-    for (Runnable task = deferredTasks.poll(); task != null; task = deferredTasks.poll()) {
-      task.run();
-    }
+    return byteCount < MIN_OFFLOADED_BYTES || hasSingleCpu ? Runnable::run : this;
   }
 
   @Override
@@ -120,6 +108,5 @@ final class CodecExecutor implements Executor {
   /** The queued tasks still run, and later ones run on the calling thread. */
   void shutDown() {
     pool.shutdown();
-    runDeferredTasks();
   }
 }

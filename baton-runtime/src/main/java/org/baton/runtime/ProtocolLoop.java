@@ -87,10 +87,7 @@ final class ProtocolLoop implements Executor {
 
   private void pollNetwork(StackMember member, long delayNanos) {
     try {
-      long startNanos = System.nanoTime();
-      network.flush();
-      codecs.runDeferredTasks();
-      awaitEvent(delayNanos - (System.nanoTime() - startNanos));
+      awaitEvent(delayNanos);
     } catch (Throwable failure) {
       member.fail(failure);
     }

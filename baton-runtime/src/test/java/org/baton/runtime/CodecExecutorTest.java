@@ -15,31 +15,16 @@ class CodecExecutorTest {
   private static final int LARGE_BYTES = 64 << 10;
 
   @Test
-  void smallTasksAndThoseAfterTheShutdownRunOnTheCaller() {
+  void smallTasksAndThoseOfASingleCpuRunOnTheCaller() {
     ThreadFactory threads = Thread.ofPlatform().daemon().factory();
     var codecs = new CodecExecutor(threads, 2);
 
     assertThat(findThread(codecs, LARGE_BYTES)).isNotSameAs(Thread.currentThread());
     assertThat(findThread(codecs, 100)).isSameAs(Thread.currentThread());
+    assertThat(findThread(new CodecExecutor(threads, 1), LARGE_BYTES))
+        .isSameAs(Thread.currentThread());
     codecs.shutDown();
     assertThat(findThread(codecs, LARGE_BYTES)).isSameAs(Thread.currentThread());
-  }
-
-  @ParameterizedTest(name = "{0} bytes on {1} CPUs")
-  @CsvSource({"8192, 4", "1000000, 1"})
-  void taskThatIsNotWorthAHandOffRunsAfterTheTurn(int byteCount, int cpuCount) {
-    var codecs = new CodecExecutor(Thread.ofPlatform().daemon().factory(), cpuCount);
-    List<Thread> runners = new ArrayList<>();
-    Runnable task = () -> runners.add(Thread.currentThread());
-
-    codecs.selectExecutor(byteCount).execute(task);
-    assertThat(runners).isEmpty();
-    codecs.runDeferredTasks();
-    assertThat(runners).containsExactly(Thread.currentThread());
-
-    codecs.selectExecutor(byteCount).execute(task);
-    codecs.shutDown();
-    assertThat(runners).hasSize(2);
   }
 
   @Test
