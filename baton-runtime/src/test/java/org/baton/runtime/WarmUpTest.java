@@ -16,6 +16,12 @@ import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.MemberConfig;
 import org.baton.api.Message;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRequest;
+import org.baton.protocols.BuiltInFactory;
+import org.baton.runtime.loader.JarModuleLoader;
+import org.baton.spi.ModuleFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,6 +49,18 @@ class WarmUpTest extends GroupTestBase {
       assertThat(seed.accept()).isNull();
       assertThat(directory).isEmptyDirectory();
     }
+  }
+
+  @Test
+  void warmUpJarHasALoadableCopyOfEveryBuiltInModule() throws Exception {
+    SwapRequest request = WarmUpJar.createSwapRequest();
+
+    assertThat(request.modules()).map(ModuleSpec::kind).containsExactly(ModuleKind.values());
+    assertThat(JarModuleLoader.loadFactories(request.artifacts().getFirst()))
+        .noneMatch(BuiltInFactory.class::isInstance)
+        .map(ModuleFactory::describe)
+        .hasSizeGreaterThanOrEqualTo(9)
+        .isSubsetOf(Baton.listModules());
   }
 
   @Test
