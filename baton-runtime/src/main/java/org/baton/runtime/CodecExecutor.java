@@ -11,12 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The threads that compress and decompress for the protocol thread. A hypervisor can delay their
-<<<<<<< ours
- * wake-up by milliseconds, so an idle protocol thread takes back a task that has not started. It
- * also runs the smaller tasks, but after its turn, so that no frame waits for them. See
-=======
  * wake-up by milliseconds, so an idle protocol thread takes back a task that has not started. See
->>>>>>> theirs
  * journal/decisions/codec-workers.md.
  */
 final class CodecExecutor implements Executor {

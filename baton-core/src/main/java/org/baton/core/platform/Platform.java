@@ -93,14 +93,8 @@ public interface Platform {
 
   /**
    * Returns the executor for a task that compresses, decompresses or copies {@code byteCount}
-<<<<<<< ours
-   * bytes, and never blocks. It runs the task on a worker, in any order. If the hand-off would cost
-   * more, the protocol thread runs it, at once or after its turn. It keeps running tasks after
-   * {@link #shutDown}.
-=======
    * bytes, and never blocks. It runs the task on a worker, in any order, or on the calling thread
    * if that costs less than the hand-off. It keeps running tasks after {@link #shutDown}.
->>>>>>> theirs
    */
   default Executor getCodecExecutor(int byteCount) {
     return Runnable::run;
