@@ -1,18 +1,18 @@
 package org.baton.cli;
 
-import org.baton.scenario.format.Action;
-import java.util.EnumMap;
-import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.baton.cli.operator.MonitorOptions;
 import org.baton.scenario.deployment.ClusterOptions;
+import org.baton.scenario.format.Action;
 import org.baton.scenario.run.RunOptions;
 import org.baton.scenario.run.ScenarioRunner;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +76,8 @@ final class ScenarioRunCommand implements Callable<Integer> {
   @Option(
       names = "--old-build",
       paramLabel = "DIR",
-      description = "The installation or built checkout that members start with. Default: this one.")
+      description =
+          "The installation or built checkout that members start with. Default: this one.")
   private @Nullable Path oldBuild;
 
   @Option(
@@ -158,7 +159,8 @@ final class ScenarioRunCommand implements Callable<Integer> {
             archiveMembers == null ? OptionalInt.empty() : OptionalInt.of(archiveMembers),
             Optional.ofNullable(cluster).map(ClusterArguments::toOptions),
             Optional.empty(),
-            monitorOptions.findConfig(), builds);
+            monitorOptions.findConfig(),
+            builds);
     return ScenarioRunner.runAndCheck(options, command.commandLine().getOut());
   }
 }

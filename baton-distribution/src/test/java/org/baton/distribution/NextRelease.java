@@ -62,6 +62,7 @@ final class NextRelease {
   }
 
   private static FileSystem openJar(Installation installation, String module) throws IOException {
-    return FileSystems.newFileSystem(installation.resolve("lib/baton-%s-%s.jar".formatted(module, Baton.getVersion())));
+    return FileSystems.newFileSystem(
+        installation.resolve("lib/baton-%s-%s.jar".formatted(module, Baton.getVersion())));
   }
 }

@@ -1,6 +1,5 @@
 package org.baton.distribution;
 
-import org.baton.core.platform.Release;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -9,8 +8,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.ByteBuffer;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +31,7 @@ import org.baton.api.Message;
 import org.baton.api.Peer;
 import org.baton.api.SendResult;
 import org.baton.cli.BatonCommand;
+import org.baton.core.platform.Release;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,7 +42,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Follows docs/upgrading.md for three daemons, while an embedded member sends and records. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RollingUpgradeTest {
-  
+
   private static final String CONFIG =
       """
       group = "orders"
@@ -133,36 +131,64 @@ class RollingUpgradeTest {
         assertThat(readVersion(daemon)).isEqualTo(NextRelease.VERSION);
       }
       assertThat(runOperatorCommand(newBuild, 1, founder, "upgrade", "finalize"))
-          .contains("level %d is not supported by %s on client".formatted(NextRelease.LEVEL, Release.CURRENT));
+          .contains(
+              "level %d is not supported by %s on client"
+                  .formatted(NextRelease.LEVEL, Release.CURRENT));
       client.leave().get();
     }
     assertFinalizationRefusesOldBuild(oldBuild, newBuild, founder);
   }
 
   /** The commands are those of the old build, unless they need the new one. */
-  private void assertFinalizationRefusesOldBuild(Installation oldBuild, Installation newBuild, Daemon daemon) throws Exception {
-    String[] check = {"member", "--check", "--bind=127.0.0.1:0", "--seed=" + daemon.address(), "--config=" + directory.resolve("member.toml"), "--data-directory=" + directory.resolve(daemon.name())};
+  private void assertFinalizationRefusesOldBuild(
+      Installation oldBuild, Installation newBuild, Daemon daemon) throws Exception {
+    String[] check = {
+      "member",
+      "--check",
+      "--bind=127.0.0.1:0",
+      "--seed=" + daemon.address(),
+      "--config=" + directory.resolve("member.toml"),
+      "--data-directory=" + directory.resolve(daemon.name())
+    };
     oldBuild.runCommand(check);
-    await().untilAsserted(() -> assertThat(runOperatorCommand(oldBuild, 0, daemon, "upgrade", "status"))
-        .containsPattern("m1 +" + NextRelease.VERSION)
-        .contains("'baton upgrade finalize' raises it to " + NextRelease.LEVEL));
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(runOperatorCommand(oldBuild, 0, daemon, "upgrade", "status"))
+                    .containsPattern("m1 +" + NextRelease.VERSION)
+                    .contains("'baton upgrade finalize' raises it to " + NextRelease.LEVEL));
 
     assertThat(runOperatorCommand(oldBuild, 0, daemon, "upgrade", "finalize"))
         .contains("the group is at feature level " + NextRelease.LEVEL + " after index");
 
-    assertThat(runOperatorCommand(newBuild, 0, daemon, "upgrade", "status", "--json")).containsPattern("\"level\" ?: ?" + NextRelease.LEVEL);
-    assertThat(runOperatorCommand(oldBuild, 0, daemon, "history")).containsPattern("operator .*finalized feature level " + NextRelease.LEVEL);
+    assertThat(runOperatorCommand(newBuild, 0, daemon, "upgrade", "status", "--json"))
+        .containsPattern("\"level\" ?: ?" + NextRelease.LEVEL);
+    assertThat(runOperatorCommand(oldBuild, 0, daemon, "history"))
+        .containsPattern("operator .*finalized feature level " + NextRelease.LEVEL);
     String refusal = Release.CURRENT.findConflict(NextRelease.LEVEL).orElseThrow();
-    await().untilAsserted(() -> assertThat(Installation.runProcess(1, oldBuild.createCommand(check))).contains(refusal));
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(Installation.runProcess(1, oldBuild.createCommand(check)))
+                    .contains(refusal));
     newBuild.runCommand(check);
     try (Member oldMember = joinClient(daemon.address())) {
       assertThat(oldMember.whenTerminated().get().detail()).endsWith(refusal);
     }
   }
 
-  private String runOperatorCommand(Installation build, int expectedExitCode, Daemon daemon, String... arguments) throws IOException, InterruptedException {
+  private String runOperatorCommand(
+      Installation build, int expectedExitCode, Daemon daemon, String... arguments)
+      throws IOException, InterruptedException {
     ProcessBuilder command = build.createCommand(arguments);
-    command.command().addAll(List.of("--address=" + daemon.address(), "--group=orders", "--identity=operator", "--credentials=" + directory.resolve("credentials")));
+    command
+        .command()
+        .addAll(
+            List.of(
+                "--address=" + daemon.address(),
+                "--group=orders",
+                "--identity=operator",
+                "--credentials=" + directory.resolve("credentials")));
     return Installation.runProcess(expectedExitCode, command);
   }
 

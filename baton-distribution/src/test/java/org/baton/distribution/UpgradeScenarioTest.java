@@ -1,6 +1,7 @@
 package org.baton.distribution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -34,11 +35,14 @@ class UpgradeScenarioTest {
 
     String output =
         newBuild.runCommand(
-            "scenario", "run",
+            "scenario",
+            "run",
             Files.writeString(directory.resolve("upgrade.json"), SCENARIO).toString(),
             "--old-build=" + oldBuild.resolve(""),
             "--output-directory=" + directory.resolve("output"));
 
-    assertThat(output).contains("started from disk", "the group is at feature level " + NextRelease.LEVEL).doesNotContain("(failed)");
+    assertThat(output)
+        .contains("started from disk", "the group is at feature level " + NextRelease.LEVEL)
+        .doesNotContain("(failed)");
   }
 }

@@ -3,9 +3,9 @@ package org.baton.testing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Assumptions;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 
 /** The files in {@code levels/}, which bin/record-level writes when a feature level is released. */
 public final class RecordedLevels {

@@ -17,7 +17,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** A class literal from which the product creates a codec or a channel.
+/**
+ * A class literal from which the product creates a codec or a channel.
  *
  * @param userName the simple name of the top-level class that has the literal
  */
@@ -42,7 +43,8 @@ record CodecUse(Class<?> type, Kind kind, Optional<Integer> channelId, String us
         Stream<Path> files = Files.walk(jar == null ? location : jar.getPath("/"))) {
       List<CodecUse> uses = new ArrayList<>();
       for (Path file : files.filter(it -> it.toString().endsWith(".class")).toList()) {
-        addUses(file.getFileName().toString().replaceFirst("[$.].*", ""), readInstructions(file), uses);
+        addUses(
+            file.getFileName().toString().replaceFirst("[$.].*", ""), readInstructions(file), uses);
       }
       return uses;
     }
@@ -89,8 +91,8 @@ record CodecUse(Class<?> type, Kind kind, Optional<Integer> channelId, String us
       return Optional.of(call.name().equalsString("of") ? Kind.CODEC : Kind.FIXED_LAYOUT);
     }
     if (owner.endsWith("/FileTransfer")) {
- return Optional.of(Kind.CODEC);
-}
- return CHANNEL_CLASSES.contains(owner) ? Optional.of(Kind.CHANNEL) : Optional.empty();
+      return Optional.of(Kind.CODEC);
+    }
+    return CHANNEL_CLASSES.contains(owner) ? Optional.of(Kind.CHANNEL) : Optional.empty();
   }
 }

@@ -1,11 +1,8 @@
 package org.baton.runtime.schema;
 
-import org.baton.core.platform.Release;
-import java.util.stream.Stream;
-import org.baton.spi.codec.Since;
-import java.lang.reflect.Field;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -15,6 +12,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.baton.core.platform.Release;
+import org.baton.spi.codec.Since;
 
 /** Creates one reproducible value of any encodable type, in which neighboring fields differ. */
 final class Samples {
@@ -46,8 +46,14 @@ final class Samples {
 
   static List<Enum<?>> listConstants(Class<?> type, int level) {
     List<String> names =
-        Stream.of(type.getDeclaredFields()).filter(it -> existsAt(it, level)).map(Field::getName).toList();
-    return Stream.of(type.getEnumConstants()).<Enum<?>>map(it -> (Enum<?>) it).filter(it -> names.contains(it.name())).toList();
+        Stream.of(type.getDeclaredFields())
+            .filter(it -> existsAt(it, level))
+            .map(Field::getName)
+            .toList();
+    return Stream.of(type.getEnumConstants())
+        .<Enum<?>>map(it -> (Enum<?>) it)
+        .filter(it -> names.contains(it.name()))
+        .toList();
   }
 
   private static Object createValue(Type type, int number) {

@@ -1,6 +1,5 @@
 package org.baton.runtime.schema;
 
-import java.util.Set;
 import static java.util.stream.Collectors.joining;
 
 import java.lang.reflect.ParameterizedType;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.baton.spi.codec.Codec;
@@ -98,14 +98,14 @@ final class Schema {
     if (plain.isRecord()) {
       entries.put(
           prefix + "record",
-          Stream.of(plain.getRecordComponents()).filter(it -> Samples.existsAt(it, level))
+          Stream.of(plain.getRecordComponents())
+              .filter(it -> Samples.existsAt(it, level))
               .map(it -> addType(it.getGenericType(), fixed) + " " + it.getName())
               .toList());
       addConstant(prefix + "sample", encodeSample(plain, fixed));
     } else if (plain.isEnum()) {
       entries.put(
-          prefix + "enum",
-          Samples.listConstants(plain, level).stream().map(Enum::name).toList());
+          prefix + "enum", Samples.listConstants(plain, level).stream().map(Enum::name).toList());
     } else if (plain.isSealed()) {
       entries.put(
           prefix + "sealed",

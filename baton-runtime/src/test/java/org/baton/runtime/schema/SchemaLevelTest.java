@@ -1,10 +1,11 @@
 package org.baton.runtime.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.baton.spi.codec.Since;
+
 import java.util.List;
 import java.util.Optional;
+import org.baton.spi.codec.Since;
+import org.junit.jupiter.api.Test;
 
 /** Plants changes in a released level. */
 class SchemaLevelTest {
@@ -40,13 +41,18 @@ class SchemaLevelTest {
   @Test
   void onlyGatedPartsLeaveALevelUnchanged() {
     assertThat(listChangedLines(Gated.Order.class)).isEmpty();
-    assertThat(listChangedLines(UngatedComponent.Order.class)).anyMatch(it -> it.contains("Buy record: long price"));
-    assertThat(listChangedLines(UngatedVariant.Order.class)).singleElement().asString().contains("Order sealed");
+    assertThat(listChangedLines(UngatedComponent.Order.class))
+        .anyMatch(it -> it.contains("Buy record: long price"));
+    assertThat(listChangedLines(UngatedVariant.Order.class))
+        .singleElement()
+        .asString()
+        .contains("Order sealed");
   }
 
   private static List<String> listChangedLines(Class<?> type) {
     String released = createSchema(Released.Order.class).toText();
-    return createSchema(type).listChangedLines(released.replace("Released", type.getEnclosingClass().getSimpleName()));
+    return createSchema(type)
+        .listChangedLines(released.replace("Released", type.getEnclosingClass().getSimpleName()));
   }
 
   private static Schema createSchema(Class<?> type) {

@@ -1,8 +1,5 @@
 package org.baton.runtime.schema;
 
-import org.baton.testing.RecordedLevels;
-import org.baton.core.platform.Release;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
@@ -13,13 +10,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.baton.api.Compression;
 import org.baton.core.block.Block;
+import org.baton.core.platform.Release;
 import org.baton.core.system.FixedModule;
 import org.baton.protocols.Rosters;
 import org.baton.runtime.BatonRuntime;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.service.BlockId;
+import org.baton.testing.RecordedLevels;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +29,8 @@ class SchemaTest {
   private static final String LEVEL_FILE = "schema.txt";
 
   /** Two releases share no memory, so the records of these classes belong to no level. */
-  private static final Set<String> SHARED_MEMORY_USERS = Set.of("ReportCodec", "RingMessages", "StreamEncoder", "TakeoverLog");
+  private static final Set<String> SHARED_MEMORY_USERS =
+      Set.of("ReportCodec", "RingMessages", "StreamEncoder", "TakeoverLog");
 
   private static final List<CodecUse> USES = new ArrayList<>();
 
@@ -68,7 +69,8 @@ class SchemaTest {
 
   @Test
   void releasedLevelsAreUnchanged() throws IOException {
-    List<CodecUse> uses = USES.stream().filter(use -> !SHARED_MEMORY_USERS.contains(use.userName())).toList();
+    List<CodecUse> uses =
+        USES.stream().filter(use -> !SHARED_MEMORY_USERS.contains(use.userName())).toList();
     Release release = Release.CURRENT;
     if (RecordedLevels.isRecording()) {
       Files.writeString(

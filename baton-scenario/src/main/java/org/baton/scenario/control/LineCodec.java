@@ -1,9 +1,9 @@
 package org.baton.scenario.control;
 
-import tools.jackson.databind.DeserializationFeature;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -12,7 +12,8 @@ import tools.jackson.databind.json.JsonMapper;
  * runner and a member may be of two releases, so the records only gain fields.
  */
 public final class LineCodec<T> {
-  private static final JsonMapper MAPPER = JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
 
   private final Class<T> type;
   private final Map<String, ObjectReader> readers = new HashMap<>();

@@ -36,8 +36,8 @@ final class EventReader {
     KILL("mode", "", Target.Role.RANDOM),
     PAUSE("", "", Target.Role.RANDOM),
     RESTART("build", "", Target.Role.ALL_REMOVED),
- UPGRADE("build", "", Target.Role.ALL),
- FINALIZE("", "", Target.Role.ALL),
+    UPGRADE("build", "", Target.Role.ALL),
+    FINALIZE("", "", Target.Role.ALL),
     PARTITION("sides drop_direction", "", Target.Role.ALL),
     HEAL("", "", Target.Role.ALL),
     JOIN("", "", Target.Role.RANDOM),
@@ -141,8 +141,8 @@ final class EventReader {
                   .orElse(Action.KillMode.PROCESS));
       case PAUSE -> new Action.Pause();
       case RESTART -> new Action.Restart(findBuild(value));
- case UPGRADE -> new Action.Upgrade(findBuild(value).orElse(Action.Build.NEW));
- case FINALIZE -> new Action.Finalize();
+      case UPGRADE -> new Action.Upgrade(findBuild(value).orElse(Action.Build.NEW));
+      case FINALIZE -> new Action.Finalize();
       case PARTITION -> readPartition(value);
       case HEAL -> new Action.Heal();
       case JOIN -> new Action.Join();

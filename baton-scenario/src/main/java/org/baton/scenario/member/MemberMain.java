@@ -1,6 +1,5 @@
 package org.baton.scenario.member;
 
-import org.baton.core.state.UpgradeStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -32,6 +31,7 @@ import org.baton.api.SwapRequest;
 import org.baton.checker.history.FileHistorySink;
 import org.baton.checker.history.HistoryRecorder;
 import org.baton.core.assembly.ManagedMember;
+import org.baton.core.state.UpgradeStatus;
 import org.baton.monitor.Monitor;
 import org.baton.monitor.MonitorConfig;
 import org.baton.runtime.BatonRuntime;
@@ -199,7 +199,7 @@ public final class MemberMain {
         recorder.leave();
       }
       case Command.RaiseLevel() -> requestLevel();
- case Command.GetProgress() -> reports.accept(measureProgress());
+      case Command.GetProgress() -> reports.accept(measureProgress());
       case Command.GetStages() ->
           reports.accept(
               new Report.Stages(System.nanoTime(), ((ManagedMember) member).getStageLatencies()));
@@ -218,8 +218,14 @@ public final class MemberMain {
     ManagedMember managed = (ManagedMember) member;
     UpgradeStatus status = managed.getUpgradeStatus();
     int level = status.getHighestLevel();
-    var _ = managed.requestLevel(level, "scenario").thenAcceptAsync(
-        refusal -> reports.accept(new Report.Level(System.nanoTime(), status.level(), level, refusal.orElse(""))));
+    var _ =
+        managed
+            .requestLevel(level, "scenario")
+            .thenAcceptAsync(
+                refusal ->
+                    reports.accept(
+                        new Report.Level(
+                            System.nanoTime(), status.level(), level, refusal.orElse(""))));
   }
 
   private Report.Progress measureProgress() {

@@ -238,7 +238,8 @@ final class Run {
 
   /** A swap is a fault only if its module is faulty on purpose. */
   boolean isFault(Episode episode) {
-    return !Set.of(Fault.Kind.SWAP, Fault.Kind.FINALIZE).contains(episode.fault().kind()) || findEvent(episode)
+    return !Set.of(Fault.Kind.SWAP, Fault.Kind.FINALIZE).contains(episode.fault().kind())
+        || findEvent(episode)
             .filter(event -> event.action() instanceof Action.Swap swap && swap.isFaulty())
             .isPresent();
   }

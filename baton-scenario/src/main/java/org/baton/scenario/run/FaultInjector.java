@@ -64,10 +64,14 @@ final class FaultInjector {
           applyToTargets(occurrence, "kill", process -> killMember(occurrence, process, mode));
       case Action.Pause() ->
           applyToTargets(occurrence, "pause", process -> pauseMember(occurrence, process));
-      case Action.Restart(var build) -> applyToTargets(occurrence, "restart", process -> {
-   build.ifPresent(it -> group.setBuild(process.getIndex(), it));
-   restartMember(occurrence, process);
- });
+      case Action.Restart(var build) ->
+          applyToTargets(
+              occurrence,
+              "restart",
+              process -> {
+                build.ifPresent(it -> group.setBuild(process.getIndex(), it));
+                restartMember(occurrence, process);
+              });
       case Action.Leave() ->
           applyToTargets(
               occurrence,
@@ -93,7 +97,8 @@ final class FaultInjector {
         healPartition(occurrence);
         openEndedFaults.forEach(CountDownLatch::countDown);
       }
-      case Action.Swap _, Action.Upgrade _, Action.Finalize _ -> throw new IllegalArgumentException(occurrence.event().action() + " is not a fault");
+      case Action.Swap _, Action.Upgrade _, Action.Finalize _ ->
+          throw new IllegalArgumentException(occurrence.event().action() + " is not a fault");
     }
   }
 

@@ -1,7 +1,5 @@
 package org.baton.scenario.run;
 
-import org.baton.scenario.format.Action;
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -36,6 +35,7 @@ import org.baton.scenario.control.Command;
 import org.baton.scenario.control.MemberNames;
 import org.baton.scenario.control.Report;
 import org.baton.scenario.deployment.Deployment;
+import org.baton.scenario.format.Action;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,11 +125,12 @@ final class Group implements Closeable {
     }
   }
 
-  private synchronized @Nullable MemberProcess pollPreparedProcess(Spare spare) { return preparedProcesses.getOrDefault(spare, new ArrayDeque<>()).poll();
+  private synchronized @Nullable MemberProcess pollPreparedProcess(Spare spare) {
+    return preparedProcesses.getOrDefault(spare, new ArrayDeque<>()).poll();
   }
 
   private MemberProcess launchProcess(Spare spare) throws IOException {
- int index = spare.index();
+    int index = spare.index();
     int incarnation = (int) allProcesses.stream().filter(old -> old.getIndex() == index).count();
     MemberProcess process = launcher.launchMember(index, incarnation, spare.build());
     allProcesses.add(process);

@@ -1,11 +1,11 @@
 package org.baton.scenario.run;
 
-import java.util.ArrayList;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -108,23 +108,31 @@ final class GroupRun {
   private List<Group.Spare> listSpares(int indexCount, MemberLauncher launcher) {
     boolean hasRestart =
         scenario.events().stream().anyMatch(event -> event.action() instanceof Action.Restart);
-    boolean hasUpgrade = scenario.events().stream().anyMatch(event -> event.action() instanceof Action.Upgrade);
-    List<Group.Spare> spares = new ArrayList<>(listLocalSpares(0, scenario.members(), Action.Build.OLD));
+    boolean hasUpgrade =
+        scenario.events().stream().anyMatch(event -> event.action() instanceof Action.Upgrade);
+    List<Group.Spare> spares =
+        new ArrayList<>(listLocalSpares(0, scenario.members(), Action.Build.OLD));
     if (workload.needsWarmUp() && !launcher.isCrowded()) {
-      spares.addAll(listLocalSpares(hasRestart ? 0 : scenario.members(), indexCount, Action.Build.OLD));
+      spares.addAll(
+          listLocalSpares(hasRestart ? 0 : scenario.members(), indexCount, Action.Build.OLD));
       spares.addAll(listLocalSpares(0, hasUpgrade ? indexCount : 0, Action.Build.NEW));
     }
     return spares;
   }
 
   private List<Group.Spare> listLocalSpares(int firstIndex, int endIndex, Action.Build build) {
-    return IntStream.range(firstIndex, endIndex).filter(deployment::isLocal).mapToObj(index -> new Group.Spare(index, build)).toList();
+    return IntStream.range(firstIndex, endIndex)
+        .filter(deployment::isLocal)
+        .mapToObj(index -> new Group.Spare(index, build))
+        .toList();
   }
 
   /** No process joins until all have warmed up, so that starting JVMs do not starve the group. */
   private void prepareProcesses(Group group, List<Group.Spare> spares)
       throws IOException, InterruptedException {
-    display.printLine("Starting %d member processes ...", spares.size()); long beginNanos = System.nanoTime(); for (int rank = 0; rank < spares.size(); rank++) {
+    display.printLine("Starting %d member processes ...", spares.size());
+    long beginNanos = System.nanoTime();
+    for (int rank = 0; rank < spares.size(); rank++) {
       awaitPrepared(group, rank + 1 - START_CONCURRENCY);
       group.prepareMember(spares.get(rank));
     }
@@ -205,7 +213,8 @@ final class GroupRun {
     long startNanos = deployment.chooseStartNanos();
     var monitor = new ProgressMonitor(group, display, startNanos);
     var upgrades = new UpgradeDriver(workload, group, injector, display);
- var timeline = new Timeline(workload, group, tasks, injector, swaps, upgrades, startNanos, offsetNanos);
+    var timeline =
+        new Timeline(workload, group, tasks, injector, swaps, upgrades, startNanos, offsetNanos);
     group.startLoad(startNanos);
     display.start(startNanos);
     Tasks.sleepUntil(startNanos);

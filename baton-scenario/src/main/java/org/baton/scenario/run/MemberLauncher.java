@@ -1,10 +1,5 @@
 package org.baton.scenario.run;
 
-import org.baton.scenario.format.Action;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.EnumMap;
-import java.util.Map;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
@@ -12,16 +7,21 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.baton.api.Credentials;
 import org.baton.api.SwapRequest;
 import org.baton.monitor.MonitorConfig;
 import org.baton.scenario.control.Command;
 import org.baton.scenario.control.MemberNames;
 import org.baton.scenario.deployment.Deployment;
+import org.baton.scenario.format.Action;
 import org.baton.scenario.member.MemberMain;
 import org.baton.scenario.network.Testbed;
 import org.baton.scenario.report.RunDirectory;
@@ -92,9 +92,16 @@ final class MemberLauncher {
             .filter(Files::isDirectory)
             .findFirst()
             .orElseThrow(
-                () -> new IllegalArgumentException(buildDirectory + " is neither an installation of Baton nor a checkout in which bin/baton has run"));
+                () ->
+                    new IllegalArgumentException(
+                        buildDirectory
+                            + " is neither an installation of Baton nor a checkout in which bin/baton has run"));
     try (Stream<Path> files = Files.list(libraries)) {
-      return files.map(Path::toString).filter(it -> it.endsWith(".jar")).sorted().collect(Collectors.joining(File.pathSeparator));
+      return files
+          .map(Path::toString)
+          .filter(it -> it.endsWith(".jar"))
+          .sorted()
+          .collect(Collectors.joining(File.pathSeparator));
     }
   }
 
@@ -132,7 +139,10 @@ final class MemberLauncher {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions);
     command.add("-cp");
-    command.add(classPaths.getOrDefault(build, System.getProperty("java.class.path")) + File.pathSeparator + classes);
+    command.add(
+        classPaths.getOrDefault(build, System.getProperty("java.class.path"))
+            + File.pathSeparator
+            + classes);
     if (!classPaths.containsKey(build)) {
       // They name the AOT cache of the runner's jars.
       command.addAll(extraOptions.apply(index));

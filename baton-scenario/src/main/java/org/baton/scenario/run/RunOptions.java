@@ -1,15 +1,16 @@
 package org.baton.scenario.run;
 
-import org.baton.scenario.format.Action;
-import java.util.Map;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import org.baton.monitor.MonitorConfig;
 import org.baton.scenario.deployment.ClusterOptions;
+import org.baton.scenario.format.Action;
 
-/** What to run. An empty value leaves the scenario file's own in force.
+/**
+ * What to run. An empty value leaves the scenario file's own in force.
  *
  * @param buildDirectories a checkout or an installation for each build that is not the runner's
  */
@@ -22,7 +23,8 @@ public record RunOptions(
     OptionalInt archiveMembers,
     Optional<ClusterOptions> cluster,
     Optional<BenchmarkOptions> benchmark,
-    Optional<MonitorConfig> monitor, Map<Action.Build, Path> buildDirectories) {
+    Optional<MonitorConfig> monitor,
+    Map<Action.Build, Path> buildDirectories) {
 
   public RunOptions {
     if (archiveMembers.orElse(0) < 0) {
@@ -44,7 +46,9 @@ public record RunOptions(
         OptionalInt.empty(),
         Optional.empty(),
         Optional.empty(),
-        Optional.empty(), Map.of()); }
+        Optional.empty(),
+        Map.of());
+  }
 
   public RunOptions withBenchmark(BenchmarkOptions options) {
     return new RunOptions(
@@ -55,6 +59,8 @@ public record RunOptions(
         rateFactor,
         archiveMembers,
         cluster,
-        Optional.of(options), monitor, buildDirectories);
+        Optional.of(options),
+        monitor,
+        buildDirectories);
   }
 }

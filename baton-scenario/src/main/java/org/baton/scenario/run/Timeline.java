@@ -1,6 +1,5 @@
 package org.baton.scenario.run;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.baton.checker.Fault;
@@ -27,7 +27,7 @@ final class Timeline {
   private final Tasks tasks;
   private final FaultInjector injector;
   private final SwapDriver swaps;
- private final UpgradeDriver upgrades;
+  private final UpgradeDriver upgrades;
   private final long startNanos;
   private final LongSupplier historyClock;
   private final Queue<Event> firedEvents = new ConcurrentLinkedQueue<>();
@@ -42,14 +42,16 @@ final class Timeline {
       Group group,
       Tasks tasks,
       FaultInjector injector,
-      SwapDriver swaps, UpgradeDriver upgrades, long startNanos,
+      SwapDriver swaps,
+      UpgradeDriver upgrades,
+      long startNanos,
       long clockOffsetNanos) {
     this.workload = workload;
     this.group = group;
     this.tasks = tasks;
     this.injector = injector;
     this.swaps = swaps;
- this.upgrades = upgrades;
+    this.upgrades = upgrades;
     this.startNanos = startNanos;
     historyClock = () -> System.nanoTime() + clockOffsetNanos;
   }
@@ -139,21 +141,27 @@ final class Timeline {
   }
 
   /** Selects the targets again, once the earlier restarts and removals are complete. */
-  private void upgradeHosts(Occurrence due, Action.Build build) throws IOException, InterruptedException {
+  private void upgradeHosts(Occurrence due, Action.Build build)
+      throws IOException, InterruptedException {
     upgrades.awaitStableGroup();
     TargetSelector selector = createSelector(due.event(), due.repetition(), System.nanoTime());
-    upgrades.upgradeHosts(new Occurrence(due.event(), due.repetition(), selector, historyClock, log), build);
+    upgrades.upgradeHosts(
+        new Occurrence(due.event(), due.repetition(), selector, historyClock, log), build);
   }
 
   private boolean runSerializedSwap(Occurrence occurrence, Action.Swap swap, long dueNanos)
       throws IOException, InterruptedException {
     var hasEnded = new AtomicBoolean();
-    runSerialized(occurrence.event(), dueNanos, () -> hasEnded.set(swaps.runSwap(occurrence, swap)));
+    runSerialized(
+        occurrence.event(), dueNanos, () -> hasEnded.set(swaps.runSwap(occurrence, swap)));
     return hasEnded.get();
   }
 
-  /** Later events, and the end of the load, wait for as long as {@code task} exceeds its interval. */
-  private void runSerialized(Event event, long dueNanos, Tasks.Task task) throws IOException, InterruptedException {
+  /**
+   * Later events, and the end of the load, wait for as long as {@code task} exceeds its interval.
+   */
+  private void runSerialized(Event event, long dueNanos, Tasks.Task task)
+      throws IOException, InterruptedException {
     long nextDueNanos = dueNanos + event.repeat().interval().toNanos();
     shifts.put(event.index(), () -> Math.max(0, System.nanoTime() - nextDueNanos));
     task.run();
@@ -161,7 +169,10 @@ final class Timeline {
     shifts.put(event.index(), () -> shiftNanos);
   }
 
-  /** Converts a scenario time, which the serialized swaps and the upgrades of earlier events may have shifted. */
+  /**
+   * Converts a scenario time, which the serialized swaps and the upgrades of earlier events may
+   * have shifted.
+   */
   private long shiftTime(long scenarioNanos, int eventIndex) {
     return startNanos
         + scenarioNanos

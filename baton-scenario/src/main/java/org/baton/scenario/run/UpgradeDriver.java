@@ -2,7 +2,6 @@ package org.baton.scenario.run;
 
 import java.io.IOException;
 import java.time.Duration;
-import org.baton.checker.Fault;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import org.baton.checker.Fault;
 import org.baton.scenario.control.Command;
 import org.baton.scenario.control.Report;
 import org.baton.scenario.format.Action;
@@ -39,13 +39,19 @@ final class UpgradeDriver {
   }
 
   /** Takes the leader's host last, and skips the members that already run {@code build}. */
-  void upgradeHosts(Occurrence occurrence, Action.Build build) throws IOException, InterruptedException {
-    int leaderHost = occurrence.selector().selectMembers(List.of(Target.Role.LEADER)).getFirst() / membersPerHost;
+  void upgradeHosts(Occurrence occurrence, Action.Build build)
+      throws IOException, InterruptedException {
+    int leaderHost =
+        occurrence.selector().selectMembers(List.of(Target.Role.LEADER)).getFirst()
+            / membersPerHost;
     Map<Integer, List<MemberProcess>> processesByHost =
-        new TreeMap<>(Comparator.comparing((Integer host) -> host == leaderHost).thenComparing(host -> host));
+        new TreeMap<>(
+            Comparator.comparing((Integer host) -> host == leaderHost).thenComparing(host -> host));
     for (int index : occurrence.selectTargets()) {
       if (group.getBuild(index) != build) {
-        processesByHost.computeIfAbsent(index / membersPerHost, _ -> new ArrayList<>()).add(group.findProcess(index).orElseThrow());
+        processesByHost
+            .computeIfAbsent(index / membersPerHost, _ -> new ArrayList<>())
+            .add(group.findProcess(index).orElseThrow());
       }
     }
     for (List<MemberProcess> processes : processesByHost.values()) {
@@ -54,7 +60,8 @@ final class UpgradeDriver {
     }
   }
 
-  private void replaceMembers(Occurrence occurrence, List<MemberProcess> processes, Action.Build build)
+  private void replaceMembers(
+      Occurrence occurrence, List<MemberProcess> processes, Action.Build build)
       throws IOException, InterruptedException {
     List<Integer> indexes = processes.stream().map(MemberProcess::getIndex).sorted().toList();
     String names = LiveDisplay.formatMembers(indexes);
@@ -63,18 +70,23 @@ final class UpgradeDriver {
       occurrence.logFault(Fault.Kind.LEAVE, process.getIndex(), "");
       process.sendCommand(new Command.Leave());
     }
-    awaitCondition("the leave of " + names, () -> processes.stream().noneMatch(MemberProcess::isLive));
+    awaitCondition(
+        "the leave of " + names, () -> processes.stream().noneMatch(MemberProcess::isLive));
     for (MemberProcess process : processes) {
       int index = process.getIndex();
       group.setBuild(index, build);
       injector.replaceProcess(process, () -> occurrence.logFault(Fault.Kind.RESTART, index, ""));
     }
-    awaitCondition("the join of " + names, () -> group.listView().containsAll(indexes) && group.isViewStable());
+    awaitCondition(
+        "the join of " + names,
+        () -> group.listView().containsAll(indexes) && group.isViewStable());
   }
 
-  private void awaitCondition(String description, BooleanSupplier condition) throws IOException, InterruptedException {
+  private void awaitCondition(String description, BooleanSupplier condition)
+      throws IOException, InterruptedException {
     if (!group.waitUntil(condition, TIMEOUT)) {
-      throw new IOException("%s took over %d s; see the members' logs".formatted(description, TIMEOUT.toSeconds()));
+      throw new IOException(
+          "%s took over %d s; see the members' logs".formatted(description, TIMEOUT.toSeconds()));
     }
   }
 
@@ -84,7 +96,10 @@ final class UpgradeDriver {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
       Collection<Report.Level> reports =
-          group.pollMembers(new Command.RaiseLevel(), Report.Level.class, Report.Level::timeNanos, TIMEOUT).values();
+          group
+              .pollMembers(
+                  new Command.RaiseLevel(), Report.Level.class, Report.Level::timeNanos, TIMEOUT)
+              .values();
       int level = reports.stream().mapToInt(Report.Level::requestedLevel).max().orElse(0);
       for (Report.Level report : reports) {
         if (!report.refusal().isEmpty()) {

@@ -1,6 +1,5 @@
 package org.baton.scenario.run;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.scenario.TestScenarios.formatScenario;
@@ -14,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -159,7 +159,10 @@ class ScenarioRunnerTest {
                 Optional.empty(),
                 1,
                 OptionalInt.empty(),
-                Optional.of(cluster), Optional.empty(), Optional.empty(), Map.of());
+                Optional.of(cluster),
+                Optional.empty(),
+                Optional.empty(),
+                Map.of());
         assertThat(ScenarioRunner.selectArchiveMembers(options, ScenarioReader.read(file)))
             .isEmpty();
         runs.add(() -> ScenarioRunner.runAndCheck(options, new PrintWriter(output)));

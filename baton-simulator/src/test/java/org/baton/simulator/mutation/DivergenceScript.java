@@ -1,6 +1,5 @@
 package org.baton.simulator.mutation;
 
-import org.baton.testing.SourcePatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Violation;
+import org.baton.testing.SourcePatch;
 
 /** Makes one node execute a command wrongly. It runs inside a {@link MutatedStack}. */
 public final class DivergenceScript implements BiFunction<Long, String, List<String>> {

@@ -1,8 +1,5 @@
 package org.baton.simulator.mutation;
 
-import org.baton.testing.SourcePatch;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.File;
 import java.io.IOException;
 import java.net.URL;
@@ -12,9 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
-import javax.tools.ToolProvider;
 import org.baton.simulator.TakeoverScripts;
 import org.baton.simulator.cluster.Violation;
+import org.baton.testing.SourcePatch;
 
 /** A private copy of all of Baton's classes, in which some classes are patched. */
 final class MutatedStack implements AutoCloseable {

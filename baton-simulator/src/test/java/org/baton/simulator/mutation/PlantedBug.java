@@ -1,7 +1,7 @@
 package org.baton.simulator.mutation;
 
-import org.baton.testing.SourcePatch;
 import java.util.List;
+import org.baton.testing.SourcePatch;
 
 /** A protocol bug, as a replacement of one fragment of a source file of baton-core. */
 enum PlantedBug {

@@ -3,13 +3,13 @@ package org.baton.simulator.mutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.baton.spi.codec.Codec;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.baton.api.Peer;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.Slot;
+import org.baton.spi.codec.Codec;
 
 /**
  * The first slots of an epoch of a simulated group. It is stored, so it only gains components.
