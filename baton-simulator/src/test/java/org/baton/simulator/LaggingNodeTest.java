@@ -121,6 +121,15 @@ class LaggingNodeTest {
           Scripts.setRoundTrip(cluster, Duration.ofMillis(roundTripMillis));
           cluster.runFor(Duration.ofSeconds(3));
 
+          // A delayed frame would block a survivor's link for 16 s after the end of the delay.
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setInterceptor(
+              frame ->
+                  frame.priority() == Network.Priority.BULK
+                          && frame.destination().id() == laggard.getSelf().id()
+                          && joiners.stream().anyMatch(it -> it.getProcess().equals(frame.source()))
+                      ? Scripts.dropFrame(frame)
+                      : frame);
           cluster.getFaults().crash(sources.getLast(), true);
           SimulatedMember observer = joiners.getFirst();
           while (observer.listExecutedDepartures().isEmpty()) {
@@ -131,6 +140,7 @@ class LaggingNodeTest {
               .subList(0, (voterCount - 1) / 2)
               .forEach(it -> cluster.getFaults().crash(it, true));
           endDelay(cluster, laggard);
+          network.setInterceptor(frame -> frame);
 
           long sequence = observer.send(new byte[100]);
           Scripts.awaitCondition(

@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import java.util.Arrays;
 /** The definition of a majority: more than half, so that any two majorities intersect. */
 public final class Quorums {
   private Quorums() {}
@@ -10,5 +11,16 @@ public final class Quorums {
 
   public static boolean isMajority(long count, int totalCount) {
     return count >= getMajoritySize(totalCount);
+  }
+
+  /** Tells whether the others are no majority, so that {@code count} is at least half. */
+  public static boolean intersectsEveryMajority(long count, int totalCount) {
+    return !isMajority(totalCount - count, totalCount);
+  }
+
+  /** Returns the highest value that one member of every majority has reached. Sorts the array. */
+  public static long findValueReachedByHalf(long[] values) {
+    Arrays.sort(values);
+    return values[getMajoritySize(values.length) - 1];
   }
 }

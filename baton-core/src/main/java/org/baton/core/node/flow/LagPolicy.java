@@ -1,5 +1,6 @@
 package org.baton.core.node.flow;
 
+import org.baton.core.state.Quorums;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -213,11 +214,11 @@ final class LagPolicy {
         awaitedIds.add(entry.getKey());
       }
     }
-    if (2 * laggardCount > membersById.size()) {
+    if (Quorums.isMajority(laggardCount, membersById.size())) {
       groupLagNanos = nowNanos;
     }
     // A voter that has not reported to this leader yet may lag too.
-    if (2 * (voters.size() - laggardCount) < membersById.size()) {
+    if (!Quorums.intersectsEveryMajority(voters.size() - laggardCount, membersById.size())) {
       removals.clear();
     }
     return new Assessment(removals, awaitedIds);

@@ -1,9 +1,9 @@
 package org.baton.core.node.flow;
 
+import org.baton.core.state.Quorums;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -116,13 +116,12 @@ final class Pace {
         activeVoters.add(voter);
       }
     }
-    Arrays.sort(positions);
     activeVoters.sort(Comparator.comparingLong(Voter::getPosition));
     int skippedCount = countSkippedVoters(activeVoters);
     if (skippedCount < activeVoters.size()) {
       limit = Math.min(limit, activeVoters.get(skippedCount).getPosition());
     }
-    advanceTo(Math.min(limit, Math.min(highestPosition, positions[count / 2])));
+    advanceTo(Math.min(limit, Math.min(highestPosition, Quorums.findValueReachedByHalf(positions))));
   }
 
   /** Hosts count whole, as long as a majority of the voters remains. */
@@ -132,7 +131,7 @@ final class Pace {
     for (String host :
         slowestFirst.stream().map(it -> it.host).distinct().limit(maxHostCount).toList()) {
       int newCount = count + requireNonNull(voterCountsByHost.get(host));
-      count = 2 * newCount < voters.size() ? newCount : count;
+      count = Quorums.intersectsEveryMajority(newCount, voters.size()) ? count : newCount;
     }
     return Math.max(count, voters.size() / SKIP_DIVISOR);
   }

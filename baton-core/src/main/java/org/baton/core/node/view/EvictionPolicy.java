@@ -1,5 +1,6 @@
 package org.baton.core.node.view;
 
+import org.baton.core.state.Quorums;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -124,7 +125,7 @@ final class EvictionPolicy {
                 it -> membership.findNode(it.getKey().id()).orElseThrow().listMemberIds().stream())
             .map(memberId -> new Removal(memberId, false, reason))
             .toList();
-    return 2 * removals.size() < membership.voters().size() ? removals : List.of();
+    return Quorums.intersectsEveryMajority(removals.size(), membership.voters().size()) ? List.of() : removals;
   }
 
   private Stream<Map.Entry<Peer, Status>> selectStalledSenders(

@@ -1,5 +1,6 @@
 package org.baton.core.node.view;
 
+import org.baton.core.state.Quorums;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -39,10 +40,10 @@ final class StableSlots {
    * every node has executed is stable too, because none will skip it.
    */
   long computeStableSlot(Membership membership) {
-    long[] consumedSlots = streamConsumedSlots(membership.voters()).sorted().toArray();
+    long[] consumedSlots = streamConsumedSlots(membership.voters()).toArray();
     long executedSlot = findMinExecutedSlot(membership.nodes());
     return Math.max(
-        log.getStableSlot(), Math.max(consumedSlots[consumedSlots.length / 2], executedSlot));
+        log.getStableSlot(), Math.max(Quorums.findValueReachedByHalf(consumedSlots), executedSlot));
   }
 
   /** Returns the last slot that all members have consumed. It is 0 while a joiner has no state. */
@@ -76,7 +77,7 @@ final class StableSlots {
             .flatMap(voter -> statuses.findLastReport(voter.id()).stream())
             .filter(this::isLagging)
             .count();
-    return 2 * laggardCount <= voters.size();
+    return !Quorums.isMajority(laggardCount, voters.size());
   }
 
   /**
