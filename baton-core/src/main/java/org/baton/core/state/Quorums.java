@@ -1,6 +1,7 @@
 package org.baton.core.state;
 
 import java.util.Arrays;
+
 /** The definition of a majority: more than half, so that any two majorities intersect. */
 public final class Quorums {
   private Quorums() {}

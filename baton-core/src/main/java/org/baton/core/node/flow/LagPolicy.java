@@ -1,6 +1,5 @@
 package org.baton.core.node.flow;
 
-import org.baton.core.state.Quorums;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,6 +14,7 @@ import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.service.Flow;
 import org.baton.core.service.VoterProgress;
+import org.baton.core.state.Quorums;
 import org.baton.core.state.Removal;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;

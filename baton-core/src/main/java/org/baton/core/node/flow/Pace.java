@@ -1,6 +1,5 @@
 package org.baton.core.node.flow;
 
-import org.baton.core.state.Quorums;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.baton.api.Peer;
+import org.baton.core.state.Quorums;
 import org.baton.core.timing.TimingConfig;
 
 /**
@@ -121,7 +121,8 @@ final class Pace {
     if (skippedCount < activeVoters.size()) {
       limit = Math.min(limit, activeVoters.get(skippedCount).getPosition());
     }
-    advanceTo(Math.min(limit, Math.min(highestPosition, Quorums.findValueReachedByHalf(positions))));
+    advanceTo(
+        Math.min(limit, Math.min(highestPosition, Quorums.findValueReachedByHalf(positions))));
   }
 
   /** Hosts count whole, as long as a majority of the voters remains. */

@@ -1,6 +1,5 @@
 package org.baton.core.node.view;
 
-import org.baton.core.state.Quorums;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -17,6 +16,7 @@ import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.Status;
 import org.baton.core.service.Statuses;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Quorums;
 import org.baton.core.state.Removal;
 import org.baton.core.timing.EvictionTiming;
 import org.baton.core.timing.TimingConfig;
@@ -125,7 +125,9 @@ final class EvictionPolicy {
                 it -> membership.findNode(it.getKey().id()).orElseThrow().listMemberIds().stream())
             .map(memberId -> new Removal(memberId, false, reason))
             .toList();
-    return Quorums.intersectsEveryMajority(removals.size(), membership.voters().size()) ? List.of() : removals;
+    return Quorums.intersectsEveryMajority(removals.size(), membership.voters().size())
+        ? List.of()
+        : removals;
   }
 
   private Stream<Map.Entry<Peer, Status>> selectStalledSenders(

@@ -1,6 +1,5 @@
 package org.baton.core.node.view;
 
-import org.baton.core.state.Quorums;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +14,7 @@ import org.baton.core.service.Statuses;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
+import org.baton.core.state.Quorums;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 
