@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.time.temporal.ChronoUnit.MICROS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -83,6 +84,33 @@ class SharedNodeTest {
 
           cluster.runFor(Duration.ofMillis(250));
           assertThat(delegate.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence);
+        });
+  }
+
+  /** Without a wake-up, the node thread would read the log only with its heartbeat. */
+  @Test
+  void sendsOfAFollowerAreAcceptedDuringALongCallback() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(4).withHostCount(2),
+        cluster -> {
+          SimulatedMember follower = Scripts.listOrdinary(cluster).getLast();
+          long firstIndex = follower.getApplication().getLastIndex() + 1;
+          follower
+              .getApplication()
+              .setMessageObserver(
+                  message -> {
+                    if (message.index() == firstIndex) {
+                      follower.getProcess().getDeliveryExecutor().consumeTime(SECONDS.toNanos(1));
+                    }
+                  });
+
+          for (int count = 0; count < 20; count++) {
+            long sequence = follower.send(new byte[16]);
+            cluster.runFor(Duration.ofMillis(30));
+            assertThat(follower.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence);
+          }
+          assertThat(follower.getApplication().getLastIndex()).isLessThan(firstIndex + 5);
         });
   }
 

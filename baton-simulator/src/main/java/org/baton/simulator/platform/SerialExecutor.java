@@ -56,8 +56,8 @@ public final class SerialExecutor implements Executor {
     scheduleRun();
   }
 
-  boolean isBlocked() {
-    return suspensionCount > 0 || busyUntilNanos > events.getNanos();
+  boolean isSuspended() {
+    return suspensionCount > 0;
   }
 
   void stop() {
@@ -85,6 +85,6 @@ public final class SerialExecutor implements Executor {
   }
 
   private boolean canRunTask() {
-    return !tasks.isEmpty() && !isBlocked();
+    return !tasks.isEmpty() && suspensionCount == 0 && busyUntilNanos <= events.getNanos();
   }
 }

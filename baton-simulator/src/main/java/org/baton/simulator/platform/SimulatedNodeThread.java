@@ -47,12 +47,12 @@ final class SimulatedNodeThread implements InProcessNode.NodeThread {
     deliveryTask = newTask;
   }
 
-  /** A fault can block an idle delivery thread, which stands for one that is in a callback. */
+  /** A fault can suspend an idle delivery thread, which stands for one that is in a callback. */
   @Override
   public void wakeDeliveryThread() {
     Runnable current = deliveryTask;
     SerialExecutor deliveryThread = process.getDeliveryExecutor();
-    if (deliveryThread.isBlocked()) {
+    if (deliveryThread.isSuspended()) {
       wake();
     } else if (!isDeliveryThreadWoken && current != null) {
       isDeliveryThreadWoken = true;

@@ -50,7 +50,7 @@ final class HeldEntryTransfer {
 
   private final OwnNode node;
 
-  /** Otherwise the node thread may be changing the gate. */
+  /** Otherwise another thread may be changing the gate. */
   private final BooleanSupplier isArchiving;
 
   private final FileTransfer<Request> transfer;

@@ -331,7 +331,7 @@ public final class StreamConsumer {
   }
 
   private void depart(boolean voluntary, String reason) {
-    // The protocol thread may terminate the member before the node thread ends this batch.
+    // The protocol thread may terminate the member before another thread ends this batch.
     flushPublishedSlots();
     if (!voluntary) {
       terminator.accept(new Termination(Termination.Cause.EVICTED, reason));
