@@ -92,7 +92,7 @@ class SharedNodeTest {
   void sendsOfAFollowerAreAcceptedDuringALongCallback() {
     Scripts.assertPasses(
         1,
-        ClusterSettings.of(4).withHostCount(2),
+        ClusterSettings.of(5).withHostCount(1),
         cluster -> {
           SimulatedMember follower = Scripts.listOrdinary(cluster).getLast();
           long firstIndex = follower.getApplication().getLastIndex() + 1;
