@@ -46,8 +46,8 @@ public record Status(
     List<MemberReport> members,
     List<Removal> failedMembers,
     Map<Stage, RecentLatency> latencies) {
-  /** Returns how much the node can hold beyond the pace. Its log has space for two thirds. */
+  /** Returns how much the node can hold beyond the pace. The rest of its log is for slower members. */
   public long getMaxWindowBytes() {
-    return 2 * Math.min(retentionBytes / 4, maxUndurableBytes);
+    return Math.min(retentionBytes / 2, maxUndurableBytes);
   }
 }
