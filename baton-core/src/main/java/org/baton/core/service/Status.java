@@ -46,7 +46,9 @@ public record Status(
     List<MemberReport> members,
     List<Removal> failedMembers,
     Map<Stage, RecentLatency> latencies) {
-  /** Returns how much the node can hold beyond the pace. The rest of its log is for slower members. */
+  /**
+   * Returns how much the node can hold beyond the pace. The rest of its log is for slower members.
+   */
   public long getMaxWindowBytes() {
     return Math.min(retentionBytes / 2, maxUndurableBytes);
   }
