@@ -31,6 +31,7 @@ import org.baton.api.SwapRequest;
 import org.baton.checker.history.FileHistorySink;
 import org.baton.checker.history.HistoryRecorder;
 import org.baton.core.assembly.ManagedMember;
+import org.baton.core.state.UpgradeStatus;
 import org.baton.monitor.Monitor;
 import org.baton.monitor.MonitorConfig;
 import org.baton.runtime.BatonRuntime;
@@ -197,6 +198,7 @@ public final class MemberMain {
         load.stopAt(System.nanoTime());
         recorder.leave();
       }
+      case Command.RaiseLevel() -> requestLevel();
       case Command.GetProgress() -> reports.accept(measureProgress());
       case Command.GetStages() ->
           reports.accept(
@@ -210,6 +212,20 @@ public final class MemberMain {
         reports.accept(new Report.Finished(load.getUnsentCount(), counters));
       }
     }
+  }
+
+  private void requestLevel() {
+    ManagedMember managed = (ManagedMember) member;
+    UpgradeStatus status = managed.getUpgradeStatus();
+    int level = status.getHighestLevel();
+    var _ =
+        managed
+            .requestLevel(level, "scenario")
+            .thenAcceptAsync(
+                refusal ->
+                    reports.accept(
+                        new Report.Level(
+                            System.nanoTime(), status.level(), level, refusal.orElse(""))));
   }
 
   private Report.Progress measureProgress() {
