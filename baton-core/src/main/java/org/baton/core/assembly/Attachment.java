@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.core.member.delivery.DeliveryQueue;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -261,6 +262,7 @@ final class Attachment {
             ? timeoutNanos
             : Math.min(timeoutNanos, trigger.poll(node, platform.nanoTime()));
       }
+      attached.stopAcknowledging();
     } catch (Throwable failure) {
       lifecycle.fail(failure);
     }
@@ -287,6 +289,7 @@ final class Attachment {
   }
 
   private void detach() {
+    port.deliveryQueue().setActivityListener(DeliveryQueue.ActivityListener.NONE);
     Optional.ofNullable(follower).ifPresent(Follower::close);
     Optional.ofNullable(memory).ifPresent(NodeMemory::close);
     follower = null;

@@ -28,6 +28,7 @@ final class Layout {
   static final int REQUESTS_END = RUNS_START + 3;
   static final int WAKE_UP_DELAY = RUNS_START + 4;
   static final int IS_POLLING = RUNS_START + 5;
+  static final int IS_TERMINATING = RUNS_START + 6;
   static final int PINS = 2 * CACHE_LINE_WORDS;
   static final int STATES = 3 * CACHE_LINE_WORDS;
   static final int STATE_WORDS = CACHE_LINE_WORDS;

@@ -77,12 +77,12 @@ public final class MemberSlot {
 
   /** See {@link NodeRegion#isThreadWaiting}. */
   public boolean isWaiting() {
-    return region.isThreadWaiting(slotIndex) && isAlive();
+    return region.isThreadWaiting(slotIndex) && isAcknowledging();
   }
 
   /** Tells whether the member has written a heartbeat after {@code hostNanos}. */
   public boolean hasRunSince(long hostNanos) {
-    return get(Layout.HEARTBEAT) - hostNanos > 0 && isOwner();
+    return get(Layout.HEARTBEAT) - hostNanos > 0 && isAcknowledging();
   }
 
   /**
@@ -150,6 +150,7 @@ public final class MemberSlot {
     set(Layout.WAKE_UP_DELAY, 0);
     set(Layout.IS_DELIVERING, 0);
     set(Layout.IS_POLLING, 0);
+    set(Layout.IS_TERMINATING, 0);
     requestRing.clear();
     runRing.clear();
     for (int index = 0; index < Pin.COUNT_PER_SLOT; index++) {
@@ -182,6 +183,10 @@ public final class MemberSlot {
 
   void set(int field, long value) {
     region.setWord(Layout.getSlotWord(slotIndex, field), value);
+  }
+
+  private boolean isAcknowledging() {
+    return get(Layout.IS_TERMINATING) == 0 && isAlive();
   }
 
   private MessageRing createRing(int offset, int capacityBytes, int startField, int endField) {

@@ -172,6 +172,11 @@ public final class NodeMemory implements AutoCloseable {
     }
   }
 
+  /** This member no longer counts in its node's votes, although its node thread may still run. */
+  public void stopAcknowledging() {
+    setOwnWord(Layout.IS_TERMINATING, 1);
+  }
+
   /** Without heartbeats, this member appears paused although its node thread runs. */
   public void setHeartbeatEnabled(boolean enabled) {
     isHeartbeatEnabled = enabled;

@@ -322,6 +322,25 @@ class NodeMemoryTest {
   }
 
   @Test
+  void terminatingMemberAcknowledgesNothingAlthoughItsThreadWaits() {
+    NodeThread waitingThread =
+        new NodeThread() {
+          @Override
+          public boolean isWaiting() {
+            return true;
+          }
+        };
+    NodeMemory third = node.attach(1, 3, waitingThread);
+    MemberSlot slot = requireNonNull(first.findMember(3));
+    assertThat(slot.isWaiting()).isTrue();
+
+    third.stopAcknowledging();
+
+    assertThat(slot.isWaiting()).isFalse();
+    assertThat(slot.hasRunSince(-1)).isFalse();
+  }
+
+  @Test
   void nextOwnerOfASlotIsNotMistakenForThePreviousOne() {
     MemberSlot previous = requireNonNull(first.findMember(2));
     second.publishReport(new byte[] {1});

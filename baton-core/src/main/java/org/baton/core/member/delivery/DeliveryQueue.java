@@ -40,6 +40,8 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   /** Runs on the delivery thread, without a lock. */
   public interface ActivityListener {
+    ActivityListener NONE = new ActivityListener() {};
+
     /** A step may follow, whose callbacks can block. */
     default void beforeStep() {}
 
@@ -69,7 +71,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   private @Nullable Step restoreStep;
   private @Nullable Step finalStep;
   private volatile boolean running;
-  private volatile ActivityListener activityListener = new ActivityListener() {};
+  private volatile ActivityListener activityListener = ActivityListener.NONE;
 
   private volatile boolean restored;
   private volatile boolean stopped;
