@@ -1,8 +1,8 @@
 package org.baton.simulator;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.time.temporal.ChronoUnit.MICROS;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;

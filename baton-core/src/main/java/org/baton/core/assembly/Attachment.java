@@ -1,6 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.member.delivery.DeliveryQueue;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.baton.core.member.attachment.FollowerLinks;
 import org.baton.core.member.attachment.MemberPort;
 import org.baton.core.member.attachment.StallDetector;
 import org.baton.core.member.attachment.TakeoverTrigger;
+import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.service.OwnNode;
