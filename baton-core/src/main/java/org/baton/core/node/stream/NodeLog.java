@@ -41,6 +41,29 @@ public final class NodeLog implements BlockLog {
   /** Bounds the time for which copies of retained blocks occupy the protocol thread. */
   private static final long MAX_COPIED_BYTES_PER_TURN = 16 << 20;
 
+  /**
+   * Tells a block that waits from the oldest of a fast stream, which can fill half of the log and
+   * needs no renewal.
+   */
+  private static final class PositionStall {
+    /** Blocks become stable once per tick, so it takes two to be sure. */
+    private static final int MIN_TICK_COUNT = 2;
+
+    private long lastPosition;
+    private long tickCount;
+
+    void recordTick(long position) {
+      tickCount = position == lastPosition ? tickCount + 1 : 0;
+      lastPosition = position;
+    }
+
+    boolean isStalled(long position) {
+      return position == lastPosition && tickCount >= MIN_TICK_COUNT;
+    }
+  }
+
+  private final PositionStall firstBlockStall = new PositionStall();
+  private final PositionStall floorStall = new PositionStall();
   private final NodeMemory memory;
   private final LogWriter writer;
   private final Counters.Counter shortageCount;
@@ -256,14 +279,17 @@ public final class NodeLog implements BlockLog {
       return 0;
     }
     long end = Math.max(writer.getEnd() - space.getRenewalBytes(), isShort ? getReclaimedEnd() : 0);
-    if (getFirstBlockPosition() >= renewalEnd && isRenewalDue(blockPositions, end, store)) {
+    if (getFirstBlockPosition() >= renewalEnd
+        && (isShort || firstBlockStall.isStalled(getFirstBlockPosition()))
+        && isRenewalDue(blockPositions, end, store)) {
       // The records to be freed follow the blocks, so renewing only the oldest would gain nothing.
       renewalEnd = writer.getEnd();
     }
     long unresolvedEnd = writer.getEnd() - space.getReclaimedBytes();
     if (getFirstBlockPosition() < renewalEnd) {
       renewBlocks(blockPositions, renewalEnd, store);
-    } else if (isRenewalDue(unresolvedPositions, unresolvedEnd, store)
+    } else if ((isShort || floorStall.isStalled(getFloorPosition()))
+        && isRenewalDue(unresolvedPositions, unresolvedEnd, store)
         && hasSpace(countBytes(unresolvedPositions, store))) {
       // These copies free nothing if other blocks precede them.
       renewBlocks(unresolvedPositions, unresolvedEnd, store);
@@ -308,6 +334,8 @@ public final class NodeLog implements BlockLog {
 
   /** Called about every 100 ms while slots are executed or the log is short. */
   void recordTick() {
+    firstBlockStall.recordTick(getFirstBlockPosition());
+    floorStall.recordTick(getFloorPosition());
     maxOverrunPosition = tickPosition;
     tickPosition = Math.max(writer.getState().checkpoint(), writer.getState().start());
     isTruncationDue = true;
