@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.baton.checker.Fault;
@@ -26,6 +27,7 @@ final class Timeline {
   private final Tasks tasks;
   private final FaultInjector injector;
   private final SwapDriver swaps;
+  private final UpgradeDriver upgrades;
   private final long startNanos;
   private final LongSupplier historyClock;
   private final Queue<Event> firedEvents = new ConcurrentLinkedQueue<>();
@@ -41,6 +43,7 @@ final class Timeline {
       Tasks tasks,
       FaultInjector injector,
       SwapDriver swaps,
+      UpgradeDriver upgrades,
       long startNanos,
       long clockOffsetNanos) {
     this.workload = workload;
@@ -48,6 +51,7 @@ final class Timeline {
     this.tasks = tasks;
     this.injector = injector;
     this.swaps = swaps;
+    this.upgrades = upgrades;
     this.startNanos = startNanos;
     historyClock = () -> System.nanoTime() + clockOffsetNanos;
   }
@@ -122,7 +126,11 @@ final class Timeline {
       var occurrence =
           new Occurrence(
               event, repetition, createSelector(event, repetition, dueNanos), historyClock, log);
-      if (!(event.action() instanceof Action.Swap swap)) {
+      if (event.action() instanceof Action.Upgrade(Action.Build build)) {
+        runSerialized(event, dueNanos, () -> upgradeHosts(occurrence, build));
+      } else if (event.action() instanceof Action.Finalize) {
+        runSerialized(event, dueNanos, () -> upgrades.finalizeLevel(occurrence));
+      } else if (!(event.action() instanceof Action.Swap swap)) {
         injector.injectFault(occurrence);
       } else if (!event.repeat().serialize()) {
         startTask(event, () -> swaps.runSwap(occurrence, swap));
@@ -132,17 +140,39 @@ final class Timeline {
     }
   }
 
-  private boolean runSerializedSwap(Occurrence occurrence, Action.Swap swap, long dueNanos)
+  /** Selects the targets again, once the earlier restarts and removals are complete. */
+  private void upgradeHosts(Occurrence due, Action.Build build)
       throws IOException, InterruptedException {
-    long nextDueNanos = dueNanos + occurrence.event().repeat().interval().toNanos();
-    shifts.put(occurrence.event().index(), () -> Math.max(0, System.nanoTime() - nextDueNanos));
-    boolean ended = swaps.runSwap(occurrence, swap);
-    long shiftNanos = Math.max(0, System.nanoTime() - nextDueNanos);
-    shifts.put(occurrence.event().index(), () -> shiftNanos);
-    return ended;
+    upgrades.awaitStableGroup();
+    TargetSelector selector = createSelector(due.event(), due.repetition(), System.nanoTime());
+    upgrades.upgradeHosts(
+        new Occurrence(due.event(), due.repetition(), selector, historyClock, log), build);
   }
 
-  /** Converts a scenario time, which the serialized swaps of earlier events may have shifted. */
+  private boolean runSerializedSwap(Occurrence occurrence, Action.Swap swap, long dueNanos)
+      throws IOException, InterruptedException {
+    var hasEnded = new AtomicBoolean();
+    runSerialized(
+        occurrence.event(), dueNanos, () -> hasEnded.set(swaps.runSwap(occurrence, swap)));
+    return hasEnded.get();
+  }
+
+  /**
+   * Later events, and the end of the load, wait for as long as {@code task} exceeds its interval.
+   */
+  private void runSerialized(Event event, long dueNanos, Tasks.Task task)
+      throws IOException, InterruptedException {
+    long nextDueNanos = dueNanos + event.repeat().interval().toNanos();
+    shifts.put(event.index(), () -> Math.max(0, System.nanoTime() - nextDueNanos));
+    task.run();
+    long shiftNanos = Math.max(0, System.nanoTime() - nextDueNanos);
+    shifts.put(event.index(), () -> shiftNanos);
+  }
+
+  /**
+   * Converts a scenario time, which the serialized swaps and the upgrades of earlier events may
+   * have shifted.
+   */
   private long shiftTime(long scenarioNanos, int eventIndex) {
     return startNanos
         + scenarioNanos

@@ -1,7 +1,5 @@
 package org.baton.simulator.mutation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.File;
 import java.io.IOException;
 import java.net.URL;
@@ -11,9 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
-import javax.tools.ToolProvider;
 import org.baton.simulator.TakeoverScripts;
 import org.baton.simulator.cluster.Violation;
+import org.baton.testing.SourcePatch;
 
 /** A private copy of all of Baton's classes, in which some classes are patched. */
 final class MutatedStack implements AutoCloseable {
@@ -56,15 +54,7 @@ final class MutatedStack implements AutoCloseable {
   }
 
   MutatedStack(List<SourcePatch> patches, Path directory) throws IOException {
-    List<String> arguments =
-        new ArrayList<>(List.of("-proc:none", "-cp", CLASS_PATH, "-d", directory.toString()));
-    for (SourcePatch patch : patches) {
-      arguments.add(patch.writeSource(directory).toString());
-    }
-    int exitCode =
-        ToolProvider.getSystemJavaCompiler()
-            .run(null, null, null, arguments.toArray(String[]::new));
-    assertThat(exitCode).as("exit code of the compiler for %s", patches).isZero();
+    SourcePatch.compilePatches(patches, directory);
 
     List<URL> urls = new ArrayList<>(List.of(directory.toUri().toURL()));
     for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.service.Flow;
 import org.baton.core.service.VoterProgress;
+import org.baton.core.state.Quorums;
 import org.baton.core.state.Removal;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
@@ -213,11 +214,11 @@ final class LagPolicy {
         awaitedIds.add(entry.getKey());
       }
     }
-    if (2 * laggardCount > membersById.size()) {
+    if (Quorums.isMajority(laggardCount, membersById.size())) {
       groupLagNanos = nowNanos;
     }
     // A voter that has not reported to this leader yet may lag too.
-    if (2 * (voters.size() - laggardCount) < membersById.size()) {
+    if (!Quorums.intersectsEveryMajority(voters.size() - laggardCount, membersById.size())) {
       removals.clear();
     }
     return new Assessment(removals, awaitedIds);
