@@ -12,6 +12,7 @@ import org.baton.core.member.attachment.FollowerLinks;
 import org.baton.core.member.attachment.MemberPort;
 import org.baton.core.member.attachment.StallDetector;
 import org.baton.core.member.attachment.TakeoverTrigger;
+import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.service.OwnNode;
@@ -261,6 +262,7 @@ final class Attachment {
             ? timeoutNanos
             : Math.min(timeoutNanos, trigger.poll(node, platform.nanoTime()));
       }
+      attached.stopAcknowledging();
     } catch (Throwable failure) {
       lifecycle.fail(failure);
     }
@@ -287,6 +289,7 @@ final class Attachment {
   }
 
   private void detach() {
+    port.deliveryQueue().setActivityListener(DeliveryQueue.ActivityListener.NONE);
     Optional.ofNullable(follower).ifPresent(Follower::close);
     Optional.ofNullable(memory).ifPresent(NodeMemory::close);
     follower = null;
