@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** A later release's types, restricted to the level of an earlier release's. */
+@SuppressWarnings("SameNameButDifferent") // A variant's tag is a hash of its simple name.
 final class CodecLevelTest {
   private interface Earlier {
     enum Color {
