@@ -100,7 +100,7 @@ public final class BatonRuntime implements Baton.Implementation {
   }
 
   /** Calls {@code mode} last, so that invalid settings or a used port consume no authorization. */
-  static Member startMember(
+  static RuntimeMember startMember(
       MemberConfig requested, Application application, Supplier<StartMode> mode, long maxLogBytes) {
     checkNettyVersion();
     MemberConfig config = DirectMemoryLimit.limitRetention(requested);

@@ -154,6 +154,10 @@ final class RuntimeMember implements ManagedMember {
         ID_GENERATOR.nextLong(1, Long.MAX_VALUE), name, config.host(), address, sharedMemoryId);
   }
 
+  ThreadPriorities getThreadPriorities() {
+    return platform.getThreadPriorities();
+  }
+
   @Override
   public Peer getSelf() {
     return member.getSelf();

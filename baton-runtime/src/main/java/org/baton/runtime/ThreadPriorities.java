@@ -40,6 +40,7 @@ final class ThreadPriorities {
 
   private final Map<Thread, Role> roles = new WeakHashMap<>();
   private boolean isFollower;
+  private boolean isLowest;
 
   ThreadFactory createFactory(Thread.Builder builder, Role role) {
     ThreadFactory factory = builder.factory();
@@ -53,6 +54,15 @@ final class ThreadPriorities {
     }
   }
 
+  /**
+   * For a warm-up's member. At a delegate's priority it would starve the compilers that it is meant
+   * to feed, and delay the live members of its host.
+   */
+  synchronized void useLowestPriority() {
+    isLowest = true;
+    roles.forEach(this::updatePriority);
+  }
+
   synchronized Thread addThread(Thread thread, Role role) {
     roles.put(thread, role);
     updatePriority(thread, role);
@@ -60,7 +70,8 @@ final class ThreadPriorities {
   }
 
   private void updatePriority(Thread thread, Role role) {
-    thread.setPriority(isFollower && IS_RESTORABLE ? role.followerPriority : role.delegatePriority);
+    int priority = isFollower && IS_RESTORABLE ? role.followerPriority : role.delegatePriority;
+    thread.setPriority(isLowest ? Thread.MIN_PRIORITY : priority);
   }
 
   /** The JVM ignores a refused change, so this tries one, on a thread that then ends. */

@@ -39,8 +39,11 @@ final class WarmUpGroup implements AutoCloseable {
   /** Three delegates and two followers, one of which takes over when the founder leaves. */
   private static final List<String> HOSTS = List.of("a", "b", "c", "a", "b");
 
-  /** In each swap, and after the takeover. Compiles what runs for each message, block or frame. */
-  private static final int ROUND_COUNT = 11;
+  /** In each swap, and after the takeover. They compile what runs for each message or block. */
+  private static final int BULK_ROUND_COUNT = 10;
+
+  /** Likewise for what runs for each slot, which a successor would otherwise interpret. */
+  private static final int SMALL_ROUND_COUNT = 50;
 
   /** Every process of a host may warm up at the same time, with two logs each. */
   private static final long LOG_BYTES = 24 << 20;
@@ -156,9 +159,11 @@ final class WarmUpGroup implements AutoCloseable {
       builder.seeds(List.of(members.getFirst().getSelf().address()));
     }
     StartMode mode = members.isEmpty() ? StartMode.FOUND : StartMode.JOIN;
-    members.add(
-        BatonRuntime.startMember(builder.build(), applications.get(), () -> mode, LOG_BYTES));
-    await(members.getLast().whenJoined());
+    RuntimeMember member =
+        BatonRuntime.startMember(builder.build(), applications.get(), () -> mode, LOG_BYTES);
+    members.add(member);
+    member.getThreadPriorities().useLowestPriority();
+    await(member.whenJoined());
   }
 
   /** The swaps install the first three modules of each kind in turn. */
@@ -182,10 +187,10 @@ final class WarmUpGroup implements AutoCloseable {
   }
 
   private void sendRounds() throws InterruptedException {
-    for (int round = 0; round < ROUND_COUNT; round++) {
+    for (int round = -SMALL_ROUND_COUNT; round <= BULK_ROUND_COUNT; round++) {
       List<Future<SendResult>> results = new ArrayList<>();
       for (Member member : members) {
-        for (int count = 8 * round * round; count > 0; count--) {
+        for (int count = 8 * round * Math.abs(round); count > 0; count--) {
           member.offer(payloads.get());
         }
         results.add(member.multicast(payloads.get()));
