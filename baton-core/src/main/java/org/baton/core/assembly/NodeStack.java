@@ -156,6 +156,7 @@ public final class NodeStack {
   public void recover() {
     log.beginTurn(store);
     recovery.restoreModules(self, network.getAllocator());
+    store.recordTakeover();
     resumeLog();
     if (!isDeposed()) {
       log.getMemory().signalDelegate();

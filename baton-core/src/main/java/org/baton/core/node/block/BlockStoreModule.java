@@ -494,6 +494,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     }
   }
 
+  /** Follows the {@link #restore} of a successor. */
+  public void recordTakeover() {
+    repair.recordTakeover(lanes.values());
+  }
+
   /** Frees every block. The store must receive no further calls. */
   public void close() {
     writer.close();

@@ -341,9 +341,9 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     if (getLastIndex() > getDecidedIndex()) {
       exchangeEvents.onSlot(getLastIndex(), proposer, false);
     }
-    if (!proposer.equals(self)) {
-      repair.catchUpFrom(proposer);
-    }
+    // A standby may have replaced a leader whose delegate was paused.
+    (proposer.equals(self) ? state.getRoster().getCoordinators() : List.of(proposer))
+        .stream().filter(it -> !it.equals(self)).forEach(repair::catchUpFrom);
     onBlocksHeld();
   }
 

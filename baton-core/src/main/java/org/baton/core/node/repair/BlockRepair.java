@@ -1,5 +1,6 @@
 package org.baton.core.node.repair;
 
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -65,6 +66,9 @@ public final class BlockRepair {
   private final RepairBudget budget = new RepairBudget();
   private final BudgetExemption exemption;
   private final Map<Long, Gap> gaps = new LinkedHashMap<>();
+  /** The writers whose routes have yet to continue their lanes, after a takeover. */
+  private final Set<Long> interruptedWriterIds = new HashSet<>();
+
   private List<Peer> neighbors = List.of();
   private Set<Long> slowParentIds = Set.of();
   private int meanBlockBytes;
@@ -102,6 +106,17 @@ public final class BlockRepair {
     }
   }
 
+  /**
+   * The routes have sent the next blocks of {@code lanes} to a former delegate, so waiting for them
+   * would only lengthen the takeover.
+   */
+  public void recordTakeover(Collection<? extends RepairableLane> lanes) {
+    for (RepairableLane lane : lanes) {
+      interruptedWriterIds.add(lane.getWriterId());
+    }
+    gaps.values().forEach(this::startWait);
+  }
+
   /** Starts or ends the repair of a lane whose positions changed. */
   public void watchLane(RepairableLane lane, long holderId) {
     Gap gap = gaps.get(lane.getWriterId());
@@ -137,6 +152,9 @@ public final class BlockRepair {
 
   /** A route delivered a block, now stored. {@code wasPulled} tells whether a pull was faster. */
   public void recordPush(Peer source, RepairableLane lane, long sequence, boolean wasPulled) {
+    if (sequence <= lane.getHeldPosition()) {
+      interruptedWriterIds.remove(lane.getWriterId());
+    }
     if (slowParentIds.contains(source.id())) {
       return;
     }
@@ -198,12 +216,20 @@ public final class BlockRepair {
     gap.requestedSequences.clear();
     gap.pull.resetAttempts();
     boolean hasSlowParent = slowParentIds.contains(gap.lane.getParentId());
-    scheduler.schedulePull(gap.pull, hasSlowParent ? timeout.getMinNanos() : timeout.getNanos());
+    long waitNanos = hasSlowParent ? timeout.getMinNanos() : timeout.getNanos();
+    scheduler.schedulePull(gap.pull, isInterrupted(gap) ? 0 : waitNanos);
+  }
+
+  private boolean isInterrupted(Gap gap) {
+    return interruptedWriterIds.contains(gap.lane.getWriterId());
   }
 
   private void startAttempt(Gap gap, Peer source) {
     RepairableLane lane = gap.lane;
-    gap.overdueSequence = Math.max(gap.overdueSequence, lane.getHeldPosition() + 1);
+    gap.overdueSequence =
+        isInterrupted(gap)
+            ? lane.getKnownPosition()
+            : Math.max(gap.overdueSequence, lane.getHeldPosition() + 1);
     if (lane.getReceivedPosition() > lane.getHeldPosition()) {
       // The route still works, so it will deliver the blocks after the last one that has arrived.
       gap.overdueSequence = Math.min(gap.overdueSequence, lane.getReceivedPosition());

@@ -74,7 +74,8 @@ public final class DelegateAnnouncer implements ProtocolModule, Group.Events {
             .filter(node -> node.id() != self.nodeId() && network.hasSuccessor(node))
             .toList();
     if (membership.findNode(self.nodeId()).orElseThrow().term() < self.term()) {
-      announcementTimer.scheduleIfIdle(0);
+      // The last attempt may have gone to a leader that this state replaces.
+      announcementTimer.schedule(0);
     } else {
       announcementTimer.cancel();
     }
