@@ -1,6 +1,8 @@
 package org.baton.runtime.schema;
 
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -10,6 +12,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.baton.core.platform.Release;
+import org.baton.spi.codec.Since;
 
 /** Creates one reproducible value of any encodable type, in which neighboring fields differ. */
 final class Samples {
@@ -30,6 +35,27 @@ final class Samples {
     }
   }
 
+  static boolean existsAt(AnnotatedElement element, int level) {
+    Since since = element.getAnnotation(Since.class);
+    return since == null || since.value() <= level;
+  }
+
+  static List<Class<?>> listVariants(Class<?> type, int level) {
+    return Stream.of(type.getPermittedSubclasses()).filter(it -> existsAt(it, level)).toList();
+  }
+
+  static List<Enum<?>> listConstants(Class<?> type, int level) {
+    List<String> names =
+        Stream.of(type.getDeclaredFields())
+            .filter(it -> existsAt(it, level))
+            .map(Field::getName)
+            .toList();
+    return Stream.of(type.getEnumConstants())
+        .<Enum<?>>map(it -> (Enum<?>) it)
+        .filter(it -> names.contains(it.name()))
+        .toList();
+  }
+
   private static Object createValue(Type type, int number) {
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
@@ -44,10 +70,10 @@ final class Samples {
       return createRecord(plain);
     }
     if (plain.isEnum()) {
-      return plain.getEnumConstants()[Math.min(1, plain.getEnumConstants().length - 1)];
+      return listConstants(plain, Release.FIRST_LEVEL).stream().limit(2).toList().getLast();
     }
     if (plain.isSealed()) {
-      List<Class<?>> variants = List.of(plain.getPermittedSubclasses());
+      List<Class<?>> variants = listVariants(plain, Release.FIRST_LEVEL);
       return createRecord(Collections.min(variants, Comparator.comparing(Class::getSimpleName)));
     }
     return switch (plain.getSimpleName()) {
