@@ -153,7 +153,10 @@ final class Attachment {
       current.consumeOnProtocolThread(local.turnBudget());
     }
     delegation.runOnce();
-    links.updateStandbyLinks(delegation.isDelegate());
+    if (links.updateStandbyLinks(delegation.isDelegate()) && memory != null) {
+      // During a takeover, the mapping would block the start of the successor's threads.
+      memory.prefaultLog();
+    }
     if (announcedNodeId != selectedNodeId && getChoice().nodeId() != 0) {
       announcedNodeId = selectedNodeId;
       onChoiceChanged.run();

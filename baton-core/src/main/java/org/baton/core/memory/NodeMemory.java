@@ -85,6 +85,11 @@ public final class NodeMemory implements AutoCloseable {
     return region.getWord(Layout.LOG_CHUNK_COUNT) * region.getChunkBytes();
   }
 
+  /** See {@link NodeRegion#prefault}. */
+  public void prefaultLog() {
+    region.prefault(Layout.getChunkAddress(0, region.getChunkBytes()), getLogCapacityBytes());
+  }
+
   /** Reads the clock of the heartbeats. */
   public long getHostNanos() {
     return region.getHostNanos();

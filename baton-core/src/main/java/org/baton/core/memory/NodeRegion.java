@@ -48,7 +48,10 @@ public interface NodeRegion {
   /** Backs a range with memory, and keeps its entries. Returns false if there is not enough. */
   boolean allocate(long address, long byteCount);
 
-  /** Spares later writes to an allocated range their page faults. Does not block. */
+  /**
+   * Spares later writes to the log's range their page faults. Does not block, and ignores the calls
+   * after the first with any bytes.
+   */
   default void prefault(long address, long byteCount) {}
 
   /** Writes an entry to allocated memory. {@code body} gets a buffer of {@code byteCount} bytes. */

@@ -1,5 +1,6 @@
 package org.baton.runtime.memory;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.channels.FileChannel.MapMode.READ_ONLY;
 import static java.nio.channels.FileChannel.MapMode.READ_WRITE;
 
@@ -40,6 +41,8 @@ final class MappedRegion implements NodeRegion {
   private final ByteBuffer words;
   private final Mapping readableData;
   private final Mapping writableData;
+
+  private final AtomicBoolean isPrefaulted = new AtomicBoolean();
 
   private int ownSlotIndex;
 
@@ -131,6 +134,9 @@ final class MappedRegion implements NodeRegion {
   /** A first write to a page costs three to six times as much as a later one. */
   @Override
   public void prefault(long address, long byteCount) {
+    if (byteCount == 0 || isPrefaulted.getAndSet(true)) {
+      return;
+    }
     Thread.ofPlatform()
         .name("baton-prefault")
         .daemon()

@@ -37,18 +37,23 @@ public final class FollowerLinks {
     redirectStartNanos = platform.nanoTime();
   }
 
-  /** Called after each turn. A delegate's node side sets the links itself. */
-  public void updateStandbyLinks(boolean isDelegate) {
+  /**
+   * Called after each turn. A delegate's node side sets the links itself. Returns whether this
+   * member is the standby.
+   */
+  public boolean updateStandbyLinks(boolean isDelegate) {
     Node node = consumer.findNode();
     if (isDelegate || node == null) {
       openLinks = null;
-      return;
+      return false;
     }
-    List<Peer> links = node.isDelegateOrStandby(selfId) ? consumer.getLinkedMembers() : List.of();
+    boolean isStandby = node.isDelegateOrStandby(selfId);
+    List<Peer> links = isStandby ? consumer.getLinkedMembers() : List.of();
     if (!links.equals(openLinks)) {
       openLinks = links;
       platform.getNetwork().setStandbyPeers(links);
     }
+    return isStandby;
   }
 
   /** Asks the delegate to announce itself to the sender of a frame for the node side. */

@@ -128,6 +128,19 @@ class BlockRepairTest {
   }
 
   @Test
+  void successorPullsALaneAtOnceUntilItsRouteContinuesIt() {
+    TestLane lane = createGaps(1, 1000).getFirst();
+    repair.recordTakeover(List.of(lane));
+    runRepair(1);
+    assertThat(requests).singleElement().matches(it -> it.request().sequences().size() > 1);
+
+    requests.clear();
+    repair.recordPush(PARENT, lane, ++lane.heldPosition, false);
+    runRepair(5);
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
   void lateLaneIsPulledOnceItsParentIsALeaf() {
     pushSlowly(createGaps(1, 1000).getFirst(), 10);
     requests.clear();
