@@ -102,3 +102,37 @@ which were full runs of `baseline_32.json`:
 
 Our guess was that callbacks competed with the compilers, but the second row refutes it. Callbacks now have the lower
 priority only above two members per core. The compilers' lower priority shows no gain in these runs.
+
+## A delegate's young collections
+
+A busy delegate stopped for 8 to 15 ms about once a second, which set the p99. We had suspected the roots of a JVM with 11,000 classes. The profile showed
+that 76% of a pause copied survivors: 4 to 6 MB of small objects, about 14 for each block of the [repair tail](skipping-ahead.md). The tail was always full, by design.
+
+| Option | Result |
+| --- | --- |
+| Promote survivors at once (not built) | The old generation would fill in under a minute, and a full collection takes 70 ms or more |
+| Pack the tail into large buffers with a primitive index (not built) | One more copy of every block on the protocol thread |
+| Drop what every member has consumed (chosen) | 2.2 to 3.0 ms instead of 8.5 to 15.7, with 20 members on 4 hosts at 100,000 FIX messages/s. A checkpoint already named that slot |
+
+While any member lags, the tail fills as before, and the long pauses return. Packing it would end that too.
+
+## Code that stayed in the first tier
+
+A fifth of a delegate's protocol thread ran C1 code, 20 s into the load. With an AOT cache, a method starts in C1 without a profile. If the training run has
+compiled it with C2, it moves there at its first notification. Otherwise it needs 50,000 calls. So `Tier2InvokeNotifyFreqLog=16` kept everything that runs once for each slot
+in C1 for over a minute, and the training run had a delegate for only 1.5 s.
+
+| `Tier2InvokeNotifyFreqLog` | Samples of the protocol thread in C1 code | C2 in a follower, for each jar |
+| --- | --- | --- |
+| 16 | 26% (one delegate, at a lower slot rate) | None above the noise |
+| 11, the default | 11 to 12% | 33 to 60 ms |
+| 13, and a trained leader (chosen) | 13 to 15% | 6 to 54 ms |
+
+Crowded machines keep 16. Transparent huge pages changed no pause.
+
+## The warm-up starved its compilers
+
+Once slots were self-clocked, 20 processes on 16 cores took 73 to 83 s to start instead of 24. The warm-up's three delegates ran at nice -5, and the compilers at 7, so 65% of
+their time was in the interpreter. The JVM also drops a queued compilation whose method has not run for 50 ms, so the warm-up ended with the node's code not compiled: a successor
+compiled 660 methods in its first 400 ms. The warm-up's members now have the compilers' priority, and run 250 small rounds besides the large ones. The start then took 50 s on a busier machine,
+the interpreter 20% of the time, and a successor compiled 46 methods in its first 200 ms.

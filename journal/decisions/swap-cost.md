@@ -54,3 +54,32 @@ With 100 members on 20 cores, C1 only, and the machine saturated, a swap cost a 
 compilation, 8 to 11 ms in the background, and 3 to 6 ms of linking. The new links of `grid` added about
 20 ms of TLS handshakes. The scenario's own first report of a swap cost 9 ms, which is now warmed up.
 At 30 ms each, 400 members need 32 cores for 0.4 s, so a swap stays visible unless they have that slack.
+
+## Ten members on a host
+
+With `four_hosts.json`, a jar still added 120 to 230 ms to the p99. The protocol was not the cause. All members of a host did the same cold work in
+the same 300 ms, and so took every core from the live traffic.
+
+The profiles below are from async-profiler, with 20 members on 4 hosts and 16 cores of a machine whose other cores were busy. CPU times there are up to twice
+those of an idle machine, and the profiler itself raised the p99 from 35 to 90 ms in one pair of runs, so we used them for CPU time only.
+
+| A follower's CPU time for the first jar, ms | Before |
+| --- | --- |
+| Defining the classes | 61, of which 40 rewrote their loops |
+| C1, mostly for the class file library | 69 |
+| The protocol thread | 41: 15 for nine changes of the group's state, and 15 for connections |
+| Two signature checks, reading the jar, TLS handshakes, the throwaway instance | 29 |
+
+| Change | Effect by itself |
+| --- | --- |
+| Rewrite only the methods whose bytes may hold a backward jump | Defining took 34 to 38 ms instead of 43 to 61, and C1 35 to 42 instead of 30 to 69 |
+| The members of a host start one after another, within 400 ms | Not measured by itself. The bound keeps the leader's waiver, at 500 ms, from overtaking a healthy member |
+| The leader orders a phase's approvals together | Three changes of the state instead of one plus two for each node. A follower's protocol thread took 12 to 26 ms instead of 36 to 42 |
+| `Baton.warmUp` swaps in a jar | The first jar costs what later ones do. A jar with one small module left counters just below the compilers' thresholds, which the real swap then crossed, so it has all built-in modules |
+
+Wrong guesses:
+
+- **Deoptimization.** A swap traps 3 to 10 compiled methods of a delegate, at the call sites of the replaced service. None showed in the profile.
+- **Safepoints and the metaspace.** No swap caused a full collection, or any safepoint but young collections. A jar allocates enough to bring a follower's
+  next young collection forward, which takes 5 to 10 ms.
+- **The trial and the switch.** No run was resent and at most one block repaired in six swaps. Built-in modules, which have the same trial, added 0 to 12 ms.

@@ -120,3 +120,23 @@ few hundred seeds that I gave it.
 
 One of 3,000 archive seeds spun in `NodeMemory.tryTakeOver` for half an hour. The probable cause: a simulated crash at a step closes the memory
 on the calling thread, after which no publication succeeds. A real `close` waits for the lock. The loop now tests that flag. Without that, `NodeMemoryTest.takeoverEndsIfItsMemoryClosesDuringALostRace` spins.
+
+## Where a takeover's time went
+
+A paused delegate stalled its host for 480 ms, although the standby took over after 100. The simulator, with small costs and 300,000 FIX messages/s on five hosts,
+separates the protocol's waits from CPU time. The figures are the longest wait for acceptance, in virtual ms, with one seed.
+
+| Cause | Change | Before | After |
+| --- | --- | --- | --- |
+| The successor gave each lane's route a repair timeout, four times in a row, for blocks that had gone to its predecessor | It pulls a lane at once, until the route has continued it | Pause 140, crash 26 | 119, 14 |
+| A paused leader's successor asked nobody for slots, and submitted its term to itself although a standby had taken the lead | It asks the standbys, and submits its term again with each new membership | 143 | 123 |
+
+Asking the standbys alone made that case worse, 154 ms: the node caught up sooner, and then waited for the retry of its term.
+
+On real processes the rest was CPU time:
+
+- **The standby's code was not compiled,** because [the warm-up had starved its compilers](member-jvm.md#the-warm-up-starved-its-compilers). With 20 members on 16 busy cores, the highest latency after a crash fell from
+  123 to 226 ms to 100, and after the leader's leave from 233 to about 100 (single runs).
+- **Mapping the log took 40 ms of CPU time during the takeover.** No block was decompressed until it ended, probably because starting a thread waits for the lock of the address space. The standby now maps the log beforehand.
+
+The takeover itself, which builds the node's modules and restores them, takes 10 to 12 ms.
