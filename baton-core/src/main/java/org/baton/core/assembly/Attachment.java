@@ -12,6 +12,7 @@ import org.baton.core.member.attachment.FollowerLinks;
 import org.baton.core.member.attachment.MemberPort;
 import org.baton.core.member.attachment.StallDetector;
 import org.baton.core.member.attachment.TakeoverTrigger;
+import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.service.OwnNode;
@@ -264,6 +265,7 @@ final class Attachment {
             ? timeoutNanos
             : Math.min(timeoutNanos, trigger.poll(node, platform.nanoTime()));
       }
+      attached.stopAcknowledging();
     } catch (Throwable failure) {
       lifecycle.fail(failure);
     }
@@ -290,6 +292,7 @@ final class Attachment {
   }
 
   private void detach() {
+    port.deliveryQueue().setActivityListener(DeliveryQueue.ActivityListener.NONE);
     Optional.ofNullable(follower).ifPresent(Follower::close);
     Optional.ofNullable(memory).ifPresent(NodeMemory::close);
     follower = null;
