@@ -1,7 +1,7 @@
 package org.baton.core.node.repair;
 
-import java.util.Collection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,6 +66,7 @@ public final class BlockRepair {
   private final RepairBudget budget = new RepairBudget();
   private final BudgetExemption exemption;
   private final Map<Long, Gap> gaps = new LinkedHashMap<>();
+
   /** The writers whose routes have yet to continue their lanes, after a takeover. */
   private final Set<Long> interruptedWriterIds = new HashSet<>();
 
