@@ -1,5 +1,8 @@
 package org.baton.cli;
 
+import org.baton.cli.operator.UndrainCommand;
+import org.baton.cli.operator.DrainCommand;
+import org.baton.cli.operator.ConfigCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -68,7 +71,7 @@ public final class BatonCommand {
           TailCommand.class,
           EvictCommand.class,
           ShutdownCommand.class,
-          UpgradeCommand.class,
+          UpgradeCommand.class, ConfigCommand.class, DrainCommand.class, UndrainCommand.class,
           ArchiveCommand.class,
           CredentialsCommand.class,
           AuthorizeFoundingCommand.class,

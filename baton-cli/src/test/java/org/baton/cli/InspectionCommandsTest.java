@@ -1,5 +1,6 @@
 package org.baton.cli;
 
+import org.baton.core.platform.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -84,6 +85,29 @@ class InspectionCommandsTest extends AdminTestBase {
 
     assertThat(run("send", "text").assertExitCode(1).output()).startsWith("refused: b#");
     assertThat(members.getFirst().offer(ByteBuffer.allocate(0))).isEqualTo(1);
+  }
+
+  @Test
+  void upgradeListsTheReleasesAndOnlyAnOperatorFinalizes() {
+    int level = Release.CURRENT.maxLevel();
+
+    assertThat(run("upgrade", "status").assertExitCode(0).output())
+        .containsPattern("c +" + Release.CURRENT.version())
+        .contains("feature level " + level + "; no member supports a higher one");
+    JsonNode status = run("upgrade", "status", "--json").assertExitCode(0).parseJson();
+    assertThat(status.at("/releases/0/members")).hasSize(3);
+    assertThat(status.at("/releases/0/release/max_level").asInt()).isEqualTo(level);
+    run("upgrade", "finalize", "--identity=member").assertExitCode(3);
+    assertThat(run("upgrade", "finalize").assertExitCode(0).output()).contains("already at");
+  }
+
+  @Test
+  void settingsNameTheCauseOfARefusal() {
+    run("config", "set", "archive-members", "5").assertExitCode(1);
+    assertBadInput("expected archive-members", "config", "set", "archives", "5");
+    run("drain", "127.0.0.1").assertExitCode(1);
+    assertBadInput("'other' is unknown", "undrain", "other");
+    assertThat(run("undrain", "127.0.0.1").assertExitCode(0).output()).contains("done");
   }
 
   @Test

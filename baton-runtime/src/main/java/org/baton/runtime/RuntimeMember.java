@@ -1,5 +1,7 @@
 package org.baton.runtime;
 
+import org.baton.core.state.Setting;
+import org.baton.core.state.GroupState;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -277,9 +279,10 @@ final class RuntimeMember implements ManagedMember {
   }
 
   @Override
-  public UpgradeStatus getUpgradeStatus() {
-    return member.getUpgradeStatus();
-  }
+  public Optional<GroupState> findDurableState() { return member.findDurableState(); }
+
+  @Override
+  public CompletableFuture<Optional<String>> requestSetting(Setting setting, String requester) { return member.requestSetting(setting, requester); }
 
   @Override
   public CompletableFuture<Optional<String>> requestLevel(int level, String requester) {

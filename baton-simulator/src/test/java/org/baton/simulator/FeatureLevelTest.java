@@ -172,6 +172,27 @@ final class FeatureLevelTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 1", "true, 2", "true, 3", "true, 6", "false, 1", "false, 2", "false, 3", "false, 6"})
+  void membersAgreeOnTheLevelAfterACrashDuringItsRise(boolean losesPower, int delayMillis) {
+    runScript(
+        RestartScripts.createSettings(6).withHostCount(3),
+        cluster -> {
+          replaceAllMembers(cluster);
+          var _ = cluster.listActive().getLast().requestLevel(NEXT_LEVEL);
+          cluster.runFor(Duration.ofMillis(delayMillis));
+          boolean wasConfirmed = listLevels(cluster).contains(NEXT_LEVEL);
+          if (losesPower) {
+            restartAll(cluster);
+          } else {
+            cluster.getFaults().crash(Scripts.getLeader(cluster), true);
+            cluster.runFor(Duration.ofSeconds(5));
+          }
+          assertThat(listLevels(cluster)).containsOnly(wasConfirmed ? NEXT_LEVEL : listLevels(cluster).getFirst());
+          raiseLevel(cluster);
+        });
+  }
+
   /** No record has the new level, but the archives do. */
   @Test
   void oldReleaseDoesNotReplayPastTheNewLevel() {

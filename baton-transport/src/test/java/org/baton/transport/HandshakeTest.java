@@ -49,6 +49,17 @@ class HandshakeTest {
   }
 
   @Test
+  void skipsTheFieldsOfALaterRelease() throws IOException {
+    ByteBuf hello = RawClient.createHello(Purpose.CONTROL);
+    ByteBuf extended = updateChecksum(hello.copy().writeLong(7));
+
+    assertThat(Handshake.decodeHello(extended.skipBytes(FrameDecoder.PREFIX_BYTES)))
+        .isEqualTo(Handshake.decodeHello(hello.skipBytes(FrameDecoder.PREFIX_BYTES)));
+    ByteBuf reply = updateChecksum(Handshake.encodeAcceptance(server.peer).writeLong(7));
+    assertThat(Handshake.decodeReply(reply.skipBytes(FrameDecoder.PREFIX_BYTES))).isEqualTo(server.peer);
+  }
+
+  @Test
   void refusesAnotherProtocol() throws IOException {
     assertRefused(
         Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n", US_ASCII), "no plaintext Baton handshake");

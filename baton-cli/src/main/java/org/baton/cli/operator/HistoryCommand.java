@@ -1,5 +1,6 @@
 package org.baton.cli.operator;
 
+import org.baton.core.state.GroupSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,7 @@ import picocli.CommandLine.ExitCode;
 /** {@code baton history}. */
 @Command(
     name = "history",
-    description = "List the group's recent swaps and its feature levels, oldest first.",
+    description = "List the group's recent swaps, settings and feature levels, oldest first.",
     exitCodeList = {
       "0:Success.",
       "1:The member has no majority or is still joining, so its history may be out of date.",
@@ -28,16 +29,10 @@ public final class HistoryCommand extends AdminCommand {
     }
     List<SwapRecord> swaps = new ArrayList<>(report.status().swaps());
     for (Features.LevelChange change : report.upgrade().changes()) {
-      int position = (int) swaps.stream().takeWhile(it -> it.index() <= change.index()).count();
-      swaps.add(
-          position,
-          new SwapRecord(
-              "level-" + change.level(),
-              change.requester(),
-              List.of(),
-              SwapRecord.State.COMPLETED,
-              change.index(),
-              "finalized feature level " + change.level()));
+      insertChange(swaps, "level-" + change.level(), change.requester(), change.index(), "finalized feature level " + change.level());
+    }
+    for (GroupSettings.Change change : report.settings().changes()) {
+      insertChange(swaps, "setting-" + change.revision(), change.requester(), change.index(), change.command());
     }
     List<List<?>> rows = new ArrayList<>();
     rows.add(List.of("REQUEST", "INDEX", "OUTCOME", "REQUESTER", "MODULES", "REASON"));
@@ -53,5 +48,11 @@ public final class HistoryCommand extends AdminCommand {
     }
     console.printReport(swaps, swaps.isEmpty() ? List.of("no swaps") : Console.formatTable(rows));
     return checkMajority(report, "its history may be out of date") ? ExitCode.OK : EXIT_FAILED;
+  }
+
+  private static void insertChange(List<SwapRecord> swaps, String id, String requester, long index, String description) {
+    swaps.add(
+        (int) swaps.stream().takeWhile(it -> it.index() <= index).count(),
+        new SwapRecord(id, requester, List.of(), SwapRecord.State.COMPLETED, index, description));
   }
 }

@@ -41,7 +41,7 @@ class SendCommandTest implements Application {
               report.version(),
               report.status(),
               report.diagnostics(),
-              report.upgrade()));
+              report.upgrade(), report.settings()));
 
       assertThat(output.toString()).contains("accepted: message 1 of " + self);
     }

@@ -1,5 +1,7 @@
 package org.baton.core.assembly;
 
+import org.baton.core.state.Setting;
+import org.baton.core.state.GroupState;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -69,8 +71,12 @@ public interface ManagedMember extends Member {
    */
   CompletableFuture<Optional<String>> requestEviction(long memberId, String reason);
 
-  /** Returns the feature level and the releases in the last durable state. */
-  UpgradeStatus getUpgradeStatus();
+  /** Returns the last state that no crash can undo, if this member knows one. */
+  Optional<GroupState> findDurableState();
+
+  default UpgradeStatus getUpgradeStatus() {
+    return findDurableState().map(UpgradeStatus::of).orElse(UpgradeStatus.UNKNOWN);
+  }
 
   /**
    * Asks the group once to raise its feature level. Repeat the request until {@link
@@ -79,4 +85,7 @@ public interface ManagedMember extends Member {
    * @return the reason for a refusal, or empty
    */
   CompletableFuture<Optional<String>> requestLevel(int level, String requester);
+
+  /** Like {@link #requestLevel}, until {@link #findDurableState} has {@code setting}. */
+  CompletableFuture<Optional<String>> requestSetting(Setting setting, String requester);
 }

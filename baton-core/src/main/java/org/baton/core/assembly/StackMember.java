@@ -1,5 +1,7 @@
 package org.baton.core.assembly;
 
+import java.util.function.Function;
+import org.baton.core.state.Setting;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -298,33 +300,35 @@ public final class StackMember implements ManagedMember {
   }
 
   @Override
-  public UpgradeStatus getUpgradeStatus() {
-    return driver.getStatusPublisher().getUpgradeStatus();
+  public Optional<GroupState> findDurableState() {
+    return driver.getStatusPublisher().findDurableState();
   }
 
   @Override
   public CompletableFuture<Optional<String>> requestLevel(int level, String requester) {
-    return driver
-        .getPendingCalls()
-        .submitCall(result -> result.accept(submitLevel(level, requester)));
+    return submitUnlessRefused(
+        state -> state.getLevel() >= level ? Optional.empty() : state.findLevelRefusal(level),
+        state -> new Command.RaiseLevel(state.getEpoch(), level, requester));
   }
 
-  private Optional<String> submitLevel(int level, String requester) {
-    GroupState state = driver.getStatusPublisher().findExecutedState().orElse(null);
-    if (state == null) {
-      return Optional.of(self + " has not joined a group");
-    }
-    if (state.getLevel() >= level) {
-      return Optional.empty();
-    }
-    Optional<String> refusal = state.findLevelRefusal(level);
-    if (refusal.isEmpty()) {
-      modules
-          .node()
-          .submit(
-              new NodeRequest.Submit(new Command.RaiseLevel(state.getEpoch(), level, requester)));
-    }
-    return refusal;
+  @Override
+  public CompletableFuture<Optional<String>> requestSetting(Setting setting, String requester) {
+    return submitUnlessRefused(
+        state -> setting.isInForce(state) ? Optional.empty() : state.findSettingRefusal(setting),
+        state -> new Command.ChangeSetting(state.settings().revision(), setting, requester));
+  }
+
+  private CompletableFuture<Optional<String>> submitUnlessRefused(
+      Function<GroupState, Optional<String>> findRefusal, Function<GroupState, Command> createCommand) {
+    return driver.getPendingCalls().submitCall(
+        result -> {
+          GroupState state = driver.getStatusPublisher().findExecutedState().orElse(null);
+          Optional<String> refusal = state == null ? Optional.of(self + " has not joined a group") : findRefusal.apply(state);
+          if (state != null && refusal.isEmpty()) {
+            modules.node().submit(new NodeRequest.Submit(createCommand.apply(state)));
+          }
+          result.accept(refusal);
+        });
   }
 
   @Override

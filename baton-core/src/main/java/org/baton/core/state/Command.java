@@ -195,6 +195,9 @@ public sealed interface Command {
   /** Ends {@code epoch} and starts the next at {@code level}, if every member supports that. */
   record RaiseLevel(long epoch, int level, String requester) implements Command {}
 
+  /** Follows the {@link GroupSettings} with {@code revision}. */
+  record ChangeSetting(long revision, Setting setting, String requester) implements Command {}
+
   /** Starts {@link ShutdownPhase#DRAINING}. */
   record Drain() implements Command {}
 

@@ -126,6 +126,12 @@ final class DurabilityEditor {
     }
   }
 
+  void setArchiveSize(int size) {
+    if (state != null) {
+      state = new Durability(size, state.restart(), state.established(), state.record(), state.prepared(), state.nomineeIds());
+    }
+  }
+
   void nominate(Command.Nominate command) {
     if (state != null && command.replacedIds().equals(state.nomineeIds())) {
       state =

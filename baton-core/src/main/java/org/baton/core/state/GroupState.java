@@ -19,9 +19,9 @@ public record GroupState(
     Deployment deployment,
     Optional<Durability> durability,
     ShutdownPhase shutdown,
-    Features features) {
+    Features features, GroupSettings settings) {
   public GroupState(Membership membership, Deployment deployment, Optional<Durability> durability) {
-    this(membership, deployment, durability, ShutdownPhase.NONE, Features.UNRECORDED);
+    this(membership, deployment, durability, ShutdownPhase.NONE, Features.UNRECORDED, GroupSettings.NONE);
   }
 
   /** Returns the first state of a memory-only group. */
@@ -36,10 +36,10 @@ public record GroupState(
         Deployment.found(modules),
         Optional.empty(),
         ShutdownPhase.NONE,
-        Features.found(founder, release));
+        Features.found(founder, release), GroupSettings.NONE);
   }
 
-  /** Returns the first state of a generation, with the modules and the level of this state. */
+  /** Returns the first state of a generation, with the modules, level and settings of this state. */
   public GroupState startGeneration(
       Peer founder, Release release, List<Departure> departures, Durability provisional) {
     Membership first = Membership.found(founder, provisional.record().epoch(), departures);
@@ -48,11 +48,11 @@ public record GroupState(
         deployment,
         Optional.of(provisional),
         ShutdownPhase.NONE,
-        features.startGeneration(founder, release));
+        features.startGeneration(founder, release), settings);
   }
 
   public GroupState withMembers(Membership newMembership, Optional<Durability> newDurability) {
-    return new GroupState(newMembership, deployment, newDurability, shutdown, features);
+    return new GroupState(newMembership, deployment, newDurability, shutdown, features, settings);
   }
 
   /** Returns the roster of nodes, as {@code ownNode} sees it. */
@@ -95,14 +95,22 @@ public record GroupState(
 
   /** Explains why a {@link Command.RaiseLevel} to a higher {@code level} would have no effect. */
   public Optional<String> findLevelRefusal(int level) {
+    return findRefusal().or(() -> UpgradeStatus.of(this).findConflict(level));
+  }
+
+  /** Explains why a {@link Command.ChangeSetting} would have no effect. */
+  public Optional<String> findSettingRefusal(Setting setting) {
+    return findRefusal().or(() -> setting.findConflict(this));
+  }
+
+  private Optional<String> findRefusal() {
     if (isProvisional()) {
       return Optional.of("the group has no view yet");
     }
     if (shutdown != ShutdownPhase.NONE || durability.filter(Durability::isSealed).isPresent()) {
       return Optional.of("the group is shutting down");
     }
-    return UpgradeStatus.of(this).findConflict(level);
-  }
+    return Optional.empty(); }
 
   public boolean isArchiving(long memberId) {
     return durability.filter(it -> it.collectArchivingIds().contains(memberId)).isPresent();

@@ -1,5 +1,6 @@
 package org.baton.runtime.admin;
 
+import org.baton.core.state.Setting;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.epoll.Epoll;
@@ -273,6 +274,11 @@ public final class AdminClient {
       throws RefusedException, UnavailableException {
     return askAnyMember(new AdminMessage.RaiseLevel(level), AdminMessage.LevelRaised.class, timeout)
         .status();
+  }
+
+  /** Like {@link #raiseLevel}. */
+  public void changeSetting(Setting setting, Duration timeout) throws RefusedException, UnavailableException {
+    askAnyMember(new AdminMessage.ChangeSetting(setting), AdminMessage.SettingChanged.class, timeout);
   }
 
   private <T> T askAnyMember(AdminMessage request, Class<T> replyType, Duration timeout)

@@ -1,5 +1,6 @@
 package org.baton.runtime.admin;
 
+import org.baton.core.state.Setting;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -87,6 +88,11 @@ sealed interface AdminMessage {
   record RaiseLevel(int level) implements AdminMessage {}
 
   record LevelRaised(UpgradeStatus status) implements AdminMessage {}
+
+  /** Answered by periodic {@link Heartbeat}, and by {@link SettingChanged} once that is durable. */
+  record ChangeSetting(Setting setting) implements AdminMessage {}
+
+  record SettingChanged() implements AdminMessage {}
 
   record Stopped(long lastIndex) implements AdminMessage {}
 

@@ -1,5 +1,9 @@
 package org.baton.runtime.admin;
 
+import java.util.function.Predicate;
+import java.util.Optional;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Setting;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -77,7 +81,12 @@ public final class AdminServer implements Consumer<AdminConnection> {
         case AdminMessage.Send(byte[] payload) -> sendMessage(payload, connection);
         case AdminMessage.Tail() -> streamMessages(connection);
         case AdminMessage.Evict request -> requestEviction(request, connection);
-        case AdminMessage.RaiseLevel(int level) -> raiseLevel(level, connection);
+        case AdminMessage.RaiseLevel(int level) ->
+            repeatRequest(state -> state.getLevel() >= level, requester -> member.requestLevel(level, requester), connection)
+                .orElseGet(() -> new AdminMessage.LevelRaised(member.getUpgradeStatus()));
+        case AdminMessage.ChangeSetting(Setting setting) ->
+            repeatRequest(setting::isInForce, requester -> member.requestSetting(setting, requester), connection)
+                .orElseGet(AdminMessage.SettingChanged::new);
         case AdminMessage.ShutDown() -> {
           LOGGER.warn("The shutdown of the group is requested by {}", getOperator(connection));
           yield awaitReply(member.shutDownGroup(), AdminMessage.Stopped::new, connection);
@@ -171,28 +180,26 @@ public final class AdminServer implements Consumer<AdminConnection> {
         connection);
   }
 
-  private AdminMessage raiseLevel(int level, AdminConnection connection)
+  /** Returns empty once the durable state {@code hasEffect}, and otherwise the failure. */
+  private Optional<AdminMessage> repeatRequest(Predicate<GroupState> hasEffect, Function<String, CompletableFuture<Optional<String>>> request, AdminConnection connection)
       throws IOException, InterruptedException {
-    while (member.getUpgradeStatus().level() < level) {
+    while (member.findDurableState().filter(hasEffect).isEmpty()) {
       if (!member.getStatus().hasMajority()) {
-        return NO_MAJORITY;
+        return Optional.of(NO_MAJORITY);
       }
       AdminMessage reply =
           awaitReply(
-              member.requestLevel(level, getOperator(connection)),
+              request.apply(getOperator(connection)),
               refusal ->
                   refusal
                       .<AdminMessage>map(AdminMessage.Refused::new)
                       .orElseGet(AdminMessage.Heartbeat::new),
               connection);
-      if (!(reply instanceof AdminMessage.Heartbeat)) {
-        return reply;
-      }
+      if (!(reply instanceof AdminMessage.Heartbeat)) { return Optional.of(reply); }
       reply.sendTo(connection);
       Thread.sleep(PROGRESS_INTERVAL_MILLIS);
     }
-    return new AdminMessage.LevelRaised(member.getUpgradeStatus());
-  }
+    return Optional.empty(); }
 
   private static String getOperator(AdminConnection connection) {
     return connection.getPeerCertificates().stream()

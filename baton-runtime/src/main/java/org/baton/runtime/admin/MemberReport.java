@@ -1,5 +1,7 @@
 package org.baton.runtime.admin;
 
+import org.baton.core.state.GroupSettings;
+import org.baton.core.state.GroupState;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Baton;
 import org.baton.api.MemberStatus;
@@ -18,7 +20,7 @@ public record MemberReport(
     String version,
     MemberStatus status,
     Diagnostics diagnostics,
-    UpgradeStatus upgrade) {
+    UpgradeStatus upgrade, GroupSettings settings) {
   /** See {@link ManagedMember#collectDiagnostics}. */
   public static CompletableFuture<MemberReport> collectFrom(
       ManagedMember member, Diagnostics.Coverage coverage) {
@@ -31,6 +33,6 @@ public record MemberReport(
                     Baton.getVersion(),
                     member.getStatus(),
                     it,
-                    member.getUpgradeStatus()));
+                    member.getUpgradeStatus(), member.findDurableState().map(GroupState::settings).orElse(GroupSettings.NONE)));
   }
 }

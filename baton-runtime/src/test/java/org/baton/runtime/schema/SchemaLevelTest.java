@@ -8,6 +8,7 @@ import org.baton.spi.codec.Since;
 import org.junit.jupiter.api.Test;
 
 /** Plants changes in a released level. */
+@SuppressWarnings("SameNameButDifferent") // A variant's tag is a hash of its simple name.
 class SchemaLevelTest {
   private interface Released {
     sealed interface Order {}

@@ -80,7 +80,7 @@ public final class MemberMain {
             ? BatonRuntime.foundTemporaryGroup(config, recorder.wrap(application))
             : Baton.join(config, recorder.wrap(application));
     recorder.attach(member);
-    application.setSelf(member.getSelf());
+    application.setSelf(member.getSelf(), () -> member.getStatus().archive().generation());
     if (!settings.httpBind().isEmpty()) {
       Monitor.start(new MonitorConfig(settings.httpBind(), findPath(settings.httpTokenFile())))
           .attach(member);

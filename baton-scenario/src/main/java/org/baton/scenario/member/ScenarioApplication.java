@@ -1,5 +1,6 @@
 package org.baton.scenario.member;
 
+import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.BitSet;
@@ -27,7 +28,8 @@ final class ScenarioApplication implements Application {
   private final Load load;
   private final DeliveryThrottle throttle;
   private final SeededState state;
-  private long generation = 1;
+  private LongSupplier currentGeneration = () -> 1;
+ private long generation = 1;
   private long rolesIndex = -1;
   private int rolesOrdinal;
 
@@ -40,7 +42,9 @@ final class ScenarioApplication implements Application {
   }
 
   /** Sets the identity, which is known only after the callbacks may have started. */
-  void setSelf(Peer peer) {
+  /** A member that joins after a restart gets no {@link #onRestart}, and asks for its generation. */
+ void setSelf(Peer peer, LongSupplier memberGeneration) {
+ currentGeneration = memberGeneration;
     self.complete(peer);
   }
 
@@ -61,6 +65,9 @@ final class ScenarioApplication implements Application {
     view.members().forEach(member -> indexes.set(MemberNames.parseIndex(member)));
     load.setView(indexes);
     boolean containsSelf = view.members().contains(self.join());
+    if (containsSelf) {
+      generation = Math.max(generation, currentGeneration.getAsLong());
+    }
     reports.accept(
         new Report.ViewInstalled(generation, view.id(), indexes.toLongArray(), containsSelf));
   }

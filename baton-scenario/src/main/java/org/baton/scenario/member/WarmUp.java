@@ -65,7 +65,7 @@ final class WarmUp {
               new Load(workload, settings, recorder),
               new DeliveryThrottle(workload),
               new LineCodec<>(Report.class)::encode);
-      application.setSelf(new Peer(1, "", "", ""));
+      application.setSelf(new Peer(1, "", "", ""), () -> 1);
       return recorder.wrap(application);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

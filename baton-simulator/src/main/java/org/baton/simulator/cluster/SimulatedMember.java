@@ -1,5 +1,7 @@
 package org.baton.simulator.cluster;
 
+import org.baton.core.state.Setting;
+import org.baton.core.state.GroupState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -166,6 +168,14 @@ public final class SimulatedMember {
   /** Acts as an operator, once. Returns the reason for a refusal. */
   public CompletableFuture<Optional<String>> requestLevel(int level) {
     return member.requestLevel(level, "operator");
+  }
+
+  public CompletableFuture<Optional<String>> requestSetting(Setting setting) {
+    return member.requestSetting(setting, "operator");
+  }
+
+  public Optional<GroupState> findDurableState() {
+    return member.findDurableState();
   }
 
   public CompletableFuture<Long> shutDownGroup() {

@@ -1,5 +1,13 @@
 package org.baton.simulator.mutation;
 
+import org.baton.core.service.GroupLog;
+import org.baton.core.state.Setting;
+import org.baton.core.state.Installation;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Command;
+import org.baton.api.ModuleKind;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -28,16 +36,42 @@ public final class EpochRecorder implements BiFunction<Long, String, List<String
       new SourcePatch(
           "node/execution/DeliveryModule",
           "execute(slot, current);",
-          "%s.recordSlot(self, current.epochStart(), slot, lanePositions, lanes); execute(slot, current);"
+          "%s.recordSlot(self, current.epochStart(), slot, lanePositions, lanes);"
+.formatted(EpochRecorder.class.getName()) + " %s.injectCommand(slot, current.state(), log); execute(slot, current);"
               .formatted(EpochRecorder.class.getName()));
 
   private static final Codec<EpochStart> START_CODEC = Codec.of(EpochStart.class);
   private static final Codec<Slot> SLOT_CODEC = Codec.of(Slot.class);
   private static final int MAX_SLOT_COUNT = 400;
+ private static final int INJECTION_INTERVAL = 97;
 
   private static final Map<Object, RecordedEpoch> EPOCHS = new LinkedHashMap<>();
 
+  /** The epochs in which a deposed delegate has executed a slot of a turn that it then abandoned. */
+  private static final Set<Object> AMBIGUOUS_KEYS = new HashSet<>();
+
   public EpochRecorder() {}
+
+  /** Now and then, each node submits a command that random runs seldom have. */
+  public static void injectCommand(Slot slot, GroupState state, GroupLog log) {
+    if (slot.index() % INJECTION_INTERVAL != 0) {
+      return;
+    }
+    Installation order = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER);
+    Peer member = state.membership().voters().getLast();
+    long revision = state.settings().revision();
+    List<Command> commands =
+        List.of(
+            new Command.ReportMissedDeadline(order.instanceId()),
+            new Command.RecordLocalFailure(order.installationId(), new Installation.LocalFailure(member, 1)),
+            new Command.ReportFault(ModuleKind.TOTAL_ORDER, order.installationId(), "injected"),
+            new Command.ChangeSetting(revision, new Setting.ArchiveSize(4), "operator"),
+            new Command.ChangeSetting(revision, new Setting.HostDrain(member.host(), state.settings().drainedHosts().isEmpty()), "operator"),
+            new Command.RaiseLevel(state.getEpoch(), state.getLevel() + 1, "operator"),
+            new Command.Barrier(0, 1),
+            new Command.MarkRecord(0));
+    log.submit(commands.get((int) (slot.index() / INJECTION_INTERVAL % commands.size())));
+  }
 
   public static void recordSlot(
       Peer node, EpochStart start, Slot slot, Map<Long, Long> lanePositions, Lanes lanes) {
@@ -53,11 +87,15 @@ public final class EpochRecorder implements BiFunction<Long, String, List<String
                     START_CODEC.encodeAtLevel(start, level),
                     new ArrayList<>(),
                     new ArrayList<>()));
-    if (slot.index() != start.slotIndex() + epoch.slots().size() + 1
-        || epoch.slots().size() == MAX_SLOT_COUNT) {
+    int offset = (int) (slot.index() - start.slotIndex() - 1);
+    byte[] bytes = SLOT_CODEC.encodeAtLevel(slot, level);
+    if (offset < epoch.slots().size() && !Arrays.equals(bytes, epoch.slots().get(offset))) {
+      AMBIGUOUS_KEYS.add(key);
+    }
+    if (offset != epoch.slots().size() || offset == MAX_SLOT_COUNT) {
       return;
     }
-    epoch.slots().add(SLOT_CODEC.encodeAtLevel(slot, level));
+    epoch.slots().add(bytes);
     for (BlockId last : slot.getCut().lastBlocks()) {
       for (long sequence = lanePositions.getOrDefault(last.writerId(), 0L) + 1;
           sequence <= last.sequence();
@@ -86,7 +124,8 @@ public final class EpochRecorder implements BiFunction<Long, String, List<String
       EPOCHS.clear();
       RunSettings settings = RunSettings.draw(seed, 3 + (int) (seed % 5));
       var _ = RandomRun.run(seed, seed % 3 == 0 ? settings : settings.withArchive(seed), null);
-      EPOCHS
+      EPOCHS.keySet().removeAll(AMBIGUOUS_KEYS);
+ EPOCHS
           .values()
           .forEach(epoch -> epochsByTypes.putIfAbsent(collectCommandTypes(epoch), epoch));
     }

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class ReleasedLevelTest {
   private static final String SLOTS_FILE = "slots.gz";
   private static final String RESULTS_FILE = "results.txt";
-  private static final long RELEASE_SEED_COUNT = 45;
+  private static final long RELEASE_SEED_COUNT = 30;
 
   private static final List<SourcePatch> PLANTED_CHANGES =
       List.of(

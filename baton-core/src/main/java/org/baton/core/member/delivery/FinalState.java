@@ -1,5 +1,6 @@
 package org.baton.core.member.delivery;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -12,7 +13,7 @@ import org.baton.core.state.SwapHistory;
 import org.baton.core.state.UpgradeStatus;
 import org.jspecify.annotations.Nullable;
 
-/** The modules, swap outcomes, departures and feature level that no crash can undo. Thread-safe. */
+/** The modules, swap outcomes, departures and settings that no crash can undo. Thread-safe. */
 final class FinalState {
   private SwapHistory executedHistory = SwapHistory.EMPTY;
   private @Nullable SwapHistory durableHistory;
@@ -50,10 +51,9 @@ final class FinalState {
     return departures;
   }
 
-  UpgradeStatus getUpgradeStatus() {
-    GroupState state = durableState;
-    return state == null ? UpgradeStatus.UNKNOWN : UpgradeStatus.of(state);
-  }
+  Optional<GroupState> findDurableState() {
+ return Optional.ofNullable(durableState);
+}
 
   private void updateSwaps() {
     if (durableHistory == null) {

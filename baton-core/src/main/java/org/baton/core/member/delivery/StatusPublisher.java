@@ -173,9 +173,7 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
   }
 
   /** Thread-safe. */
-  public UpgradeStatus getUpgradeStatus() {
-    return finalState.getUpgradeStatus();
-  }
+  public Optional<GroupState> findDurableState() { return finalState.findDurableState(); }
 
   public Optional<GroupState> findExecutedState() {
     return Optional.ofNullable(state);

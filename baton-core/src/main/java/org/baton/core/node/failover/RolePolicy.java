@@ -1,5 +1,7 @@
 package org.baton.core.node.failover;
 
+import org.baton.core.state.GroupState;
+import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -82,8 +84,10 @@ final class RolePolicy {
     }
   }
 
-  /** {@code ineligibleIds} are the nodes on which a module has stopped. */
-  void changeRoles(long epoch, Roster roster, Set<Long> ineligibleIds) {
+  /** {@code failedIds} are the nodes on which a module has stopped. */
+  void changeRoles(GroupState state, Roster roster, Set<Long> failedIds) {
+    long epoch = state.getEpoch();
+    Set<Long> ineligibleIds = addDrainedNodes(failedIds, state.settings().drainedHosts(), roster);
     List<Peer> slowNodes = responses.listSlowNodes();
     List<Long> demotedIds =
         Stream.of(
@@ -112,6 +116,16 @@ final class RolePolicy {
       roleChange.submit(
           new Command.ChangeRoles(epoch, roster.getSelf().id(), demotedIds, restoredIds));
     }
+  }
+
+  /** Drained nodes take roles again while no other node is eligible. */
+  private static Set<Long> addDrainedNodes(Set<Long> nodeIds, List<String> hosts, Roster roster) {
+    if (hosts.isEmpty() || roster.getVoters().stream().filter(roster::isEligible).allMatch(it -> hosts.contains(it.host()))) {
+      return nodeIds;
+    }
+    Set<Long> allIds = new LinkedHashSet<>(nodeIds);
+    roster.getVoters().stream().filter(it -> hosts.contains(it.host())).forEach(it -> allIds.add(it.id()));
+    return allIds;
   }
 
   /** A slow standby is demoted in any case, because it would succeed the leader. */

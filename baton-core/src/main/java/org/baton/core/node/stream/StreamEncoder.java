@@ -1,5 +1,6 @@
 package org.baton.core.node.stream;
 
+import org.baton.core.state.GroupSettings;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -60,7 +61,7 @@ final class StreamEncoder {
       Optional<Durability> durability,
       Map<Long, Long> senderSequences,
       ShutdownPhase shutdown,
-      Optional<Features> features) {
+      Optional<Features> features, Optional<GroupSettings> settings) {
     StreamRecord.NextState applyTo(GroupState previous) {
       GroupState state =
           new GroupState(
@@ -68,7 +69,7 @@ final class StreamEncoder {
               deployment.orElse(previous.deployment()),
               durability.or(previous::durability),
               shutdown,
-              features.orElse(previous.features()));
+              features.orElse(previous.features()), settings.orElse(previous.settings()));
       return new StreamRecord.NextState(state, senderSequences);
     }
   }
@@ -160,7 +161,7 @@ final class StreamEncoder {
         findChange(next.state(), GroupState::durability).flatMap(durability -> durability),
         next.senderSequences(),
         next.state().shutdown(),
-        findChange(next.state(), GroupState::features));
+        findChange(next.state(), GroupState::features), findChange(next.state(), GroupState::settings));
   }
 
   private <T> Optional<T> findChange(GroupState state, Function<GroupState, T> getPart) {

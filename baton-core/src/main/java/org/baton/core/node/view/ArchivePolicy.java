@@ -42,12 +42,18 @@ final class ArchivePolicy {
   private final Statuses statuses;
   private final Archives archives;
   private final ResponseTimes responses;
+ private List<String> drainedHosts = List.of();
 
   ArchivePolicy(ModuleContext context) {
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.responses = context.require(ResponseTimes.SERVICE);
+  }
+
+  /** Their members archive only if the group has too few others. */
+  void setDrainedHosts(List<String> hosts) {
+    drainedHosts = hosts;
   }
 
   /**
@@ -110,7 +116,7 @@ final class ArchivePolicy {
         .filter(it -> avoidedIds.contains(it.id()))
         .toList()
         .forEach(candidates::addLast);
-    List<Peer> lastResorts = candidates.stream().filter(isLastResort).toList();
+    List<Peer> lastResorts = candidates.stream().filter(isLastResort.or(it -> drainedHosts.contains(it.host()))).toList();
     lastResorts.forEach(candidates::remove);
     Set<String> hosts = new HashSet<>();
     Set<Peer> ranking = new LinkedHashSet<>();
@@ -120,7 +126,8 @@ final class ArchivePolicy {
     members.stream().filter(durability.getArchiveMembers()::contains).forEach(ranking::add);
     ranking.addAll(members);
     members.forEach(member -> hosts.add(member.host()));
-    int size = durability.getArchiveSize(hosts.size());
+    drainedHosts.forEach(hosts::remove);
+ int size = durability.getArchiveSize(hosts.size());
     return ranking.stream().limit(size).map(Peer::id).sorted().toList();
   }
 

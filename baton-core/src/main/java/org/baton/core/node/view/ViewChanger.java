@@ -86,7 +86,8 @@ final class ViewChanger {
   }
 
   private Optional<Command> planCommand(Command.ChangeView required, GroupState state) {
-    long revision = state.durability().map(Durability::getRevision).orElse(0L);
+    policy.setDrainedHosts(state.settings().drainedHosts());
+ long revision = state.durability().map(Durability::getRevision).orElse(0L);
     if (state.getEpoch() != seenEpoch || revision != seenRevision) {
       seenEpoch = state.getEpoch();
       seenRevision = revision;
