@@ -153,6 +153,29 @@ final class DelegateTest {
         });
   }
 
+  /**
+   * The host runs for 50 ms after each stop, and its delegate needs 80 ms of that for a collection.
+   * A successor would need further intervals, and so leave its node silent for over 2 s.
+   */
+  @Test
+  void hostThatKeepsStoppingKeepsItsDelegateDuringACollection() {
+    assertPasses(
+        9,
+        3,
+        cluster -> {
+          cluster.forbidEvictions();
+          SimulatedMember delegate = cluster.listDelegates().getLast();
+          List<SimulatedMember> followers = TakeoverSituation.listFollowers(cluster, delegate);
+          for (int delegateMillis : List.of(800, 800, 1680, 0, 800)) {
+            followers.forEach(it -> cluster.getFaults().pause(it, Duration.ofMillis(800)));
+            cluster.getFaults().pause(delegate, Duration.ofMillis(delegateMillis));
+            cluster.runFor(Duration.ofMillis(850));
+          }
+          cluster.runFor(PAUSE);
+          assertThat(cluster.sumCounter("takeovers")).isZero();
+        });
+  }
+
   @Test
   void nodesFindEachOtherWithoutTheirDelegatesAndStandbys() {
     assertPasses(

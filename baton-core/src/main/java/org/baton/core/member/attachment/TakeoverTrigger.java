@@ -36,6 +36,9 @@ public final class TakeoverTrigger {
   /** Leaves a successor a second to answer, before its node is evicted. */
   private static final long MAX_BACKOFF_NANOS = 8 * TAKEOVER_TIMEOUT_NANOS;
 
+  /** Two such delays of this thread in succession show a host that keeps stopping. */
+  private static final long MIN_STOP_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
+
   private final RunningTime runningTime = new RunningTime();
   private final NodeMemory memory;
   private final long selfId;
@@ -51,6 +54,11 @@ public final class TakeoverTrigger {
   private long backoffNanos;
 
   private boolean isSuspecting;
+
+  /** A takeover would span several stops, and so leave the node silent for too long. */
+  private boolean keepsStopping;
+
+  private long resumeNanos;
 
   /** {@code takeoverHandler} receives the term to end, again and again until it has ended. */
   public TakeoverTrigger(NodeMemory memory, long selfId, LongConsumer takeoverHandler) {
@@ -69,6 +77,11 @@ public final class TakeoverTrigger {
     lastPollNanos = nowNanos;
     NodeState state = memory.getState();
     updateBackoff(state.term(), nowNanos);
+    if (elapsedNanos >= MIN_STOP_NANOS) {
+      keepsStopping = nowNanos - elapsedNanos - resumeNanos < TAKEOVER_TIMEOUT_NANOS;
+      resumeNanos = nowNanos;
+    }
+    keepsStopping &= nowNanos - resumeNanos < TAKEOVER_TIMEOUT_NANOS;
     if (state.delegateId() == selfId) {
       return memory.hasOtherMembers() ? DELEGATE_HEARTBEAT_NANOS : Long.MAX_VALUE;
     }
@@ -94,7 +107,7 @@ public final class TakeoverTrigger {
     long timeoutNanos =
         silenceNanos == Long.MAX_VALUE ? 0 : TAKEOVER_TIMEOUT_NANOS - SUSPICION_NANOS;
     if (runningTime.takeSample(nowNanos, intervalNanos) >= timeoutNanos + delayNanos
-        && silenceNanos >= backoffNanos + delayNanos) {
+        && silenceNanos >= (keepsStopping ? MIN_TERM_NANOS : backoffNanos) + delayNanos) {
       takeoverHandler.accept(state.term());
       return POLL_INTERVAL_NANOS;
     }
