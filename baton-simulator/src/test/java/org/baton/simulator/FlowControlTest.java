@@ -256,6 +256,22 @@ final class FlowControlTest {
         });
   }
 
+  /** The first reports after the change are late by a round trip, which lowers the floor. */
+  @Test
+  void windowRecoversFromASuddenlyLongRoundTrip() {
+    Scripts.assertPasses(
+        1,
+        createSettings(5),
+        cluster -> {
+          SimulatedMember sender = Scripts.listOrdinary(cluster).getLast();
+          Scripts.setRoundTrip(cluster, Duration.ofMillis(400));
+          scheduleLoad(cluster, sender, 1, 100, 30);
+          cluster.runFor(Duration.ofSeconds(24));
+
+          assertThat(countDeliveries(cluster, sender, 5)).isGreaterThan(4500);
+        });
+  }
+
   private static void setBulkDelay(Cluster cluster, int millis) {
     SimulatedNetwork network = cluster.getWorld().getNetwork();
     cluster

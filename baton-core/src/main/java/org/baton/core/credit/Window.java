@@ -95,7 +95,7 @@ public final class Window {
     long lagNanos = durable.getAge(nowNanos);
     if (lagNanos > targetDelayNanos && releasedCost > 0) {
       floorCost = Math.clamp(recentCost, (double) CostLedger.computeCost(1, 0), floorCost);
-    } else if (lagNanos < targetDelayNanos / 2 && !isFilled) {
+    } else if (lagNanos < targetDelayNanos / 2) {
       floorCost = Math.min(floorCost / decay, idleCost);
     }
     return releasedCost;

@@ -83,7 +83,8 @@ final class CreditController {
     saturationNanos = credit.isOverloaded() ? Long.MAX_VALUE / 2 : 0;
   }
 
-  Credit computeCredit(long nowNanos) {
+  Credit computeCredit(long minRoundTripNanos, long nowNanos) {
+    targetDelay.recordRoundTrip(minRoundTripNanos);
     long targetDelayNanos = targetDelay.getNanos();
     long elapsedNanos = nowNanos - creditNanos;
     demands.values().removeIf(it -> nowNanos - it.reportNanos() > targetDelayNanos);

@@ -1,5 +1,6 @@
 package org.baton.core.node.flow;
 
+import org.baton.core.service.PeerLiveness;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -51,6 +52,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private final Clock clock;
   private final GroupLog log;
   private final Lanes lanes;
+  private final PeerLiveness liveness;
   private final Archives archives;
   private final ReportExchange exchange;
   private final NodeStream stream;
@@ -82,6 +84,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     this.clock = context.require(Clock.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
+    this.liveness = context.require(PeerLiveness.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.exchange = new ReportExchange(context, this::onReportsReceived);
     this.stream = context.require(NodeStream.SERVICE);
@@ -241,7 +244,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private void submitCredit(List<FlowReport> own, List<FlowReport> received, long nowNanos) {
     own.forEach(report -> controller.recordReport(report, nowNanos));
     received.forEach(report -> controller.recordReport(report, nowNanos));
-    Credit next = controller.computeCredit(nowNanos);
+    Credit next = controller.computeCredit(liveness.getMinRoundTripNanos(), nowNanos);
     lateSenders.sendGrants(received, next);
     if (!own.isEmpty() || !received.isEmpty() || !next.equals(credit)) {
       log.submit(next);

@@ -29,7 +29,11 @@ final class TargetDelay {
   /** Near the capacity, a queue grows while the window is not filled. */
   private static final long MAX_UNPROBED_NANOS = 4 * Window.MIN_DELAY_NANOS;
 
-  private long delayNanos = Window.MIN_DELAY_NANOS;
+  /** To a writer, through the overlay, a vote, a sync report, a flow report and a credit. */
+  private static final int ROUND_TRIP_COUNT = 10;
+
+  private long minNanos = Window.MIN_DELAY_NANOS;
+  private long delayNanos = minNanos;
   private long lastEstimateNanos = delayNanos;
   private int delaysBeforeProbe = DELAYS_BEFORE_FIRST_PROBE;
 
@@ -66,6 +70,12 @@ final class TargetDelay {
         evaluateMeasurement(window);
       }
     }
+  }
+
+  /** A report's round trip must not look like a lag of the applications, which lowers the floor. */
+  void recordRoundTrip(long minRoundTripNanos) {
+    minNanos = Math.clamp(ROUND_TRIP_COUNT * minRoundTripNanos, Window.MIN_DELAY_NANOS, MAX_NANOS);
+    delayNanos = Math.max(delayNanos, minNanos);
   }
 
   /** Returns the part of {@code window} that senders may use. */
@@ -119,7 +129,7 @@ final class TargetDelay {
     boolean isObvious =
         isProbing() && estimateNanos > 2 * delayNanos && 4 * cycleBeforeProbeNanos > 5 * delayNanos;
     long maxNanos = Math.max(lastEstimateNanos, isObvious ? 2 * cycleBeforeProbeNanos : delayNanos);
-    long nanos = Math.max(Math.min(estimateNanos, maxNanos), Window.MIN_DELAY_NANOS);
+    long nanos = Math.max(Math.min(estimateNanos, maxNanos), minNanos);
     boolean isSettled = 4 * nanos > 3 * delayNanos && estimateNanos <= nanos;
     delaysBeforeProbe =
         isProbing() && isSettled ? DELAYS_BETWEEN_PROBES : DELAYS_BEFORE_FIRST_PROBE;

@@ -43,7 +43,7 @@ class CreditControllerTest {
         index += messageCount;
       }
       controller.recordReport(new FlowReport(1, index, Integer.MAX_VALUE, true), nowNanos);
-      credit = controller.computeCredit(nowNanos);
+      credit = controller.computeCredit(0, nowNanos);
     }
   }
 
