@@ -114,7 +114,8 @@ that 76% of a pause copied survivors: 4 to 6 MB of small objects, about 14 for e
 | Pack the tail into large buffers with a primitive index (not built) | One more copy of every block on the protocol thread |
 | Drop what every member has consumed (chosen) | 2.2 to 3.0 ms instead of 8.5 to 15.7, with 20 members on 4 hosts at 100,000 FIX messages/s. A checkpoint already named that slot |
 
-While any member lags, the tail fills as before, and the long pauses return. Packing it would end that too.
+A first version also dropped what a departed node still needed: a leaver that was cut off for 4 s had to skip, and `DepartureTest` failed. After a node's departure,
+and while any member lags, the tail therefore fills as before, and the long pauses return. Packing it would end that too.
 
 ## Code that stayed in the first tier
 

@@ -63,6 +63,8 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   private final List<NodeSnapshot> snapshots = new ArrayList<>();
 
   private long snapshotNanos;
+  private List<Peer> nodes = List.of();
+  private long departureSlot;
   private long consumedSlot;
   private long epoch;
   private boolean isVoter;
@@ -90,6 +92,10 @@ public final class SkipModule implements ProtocolModule, Group.Events {
 
   @Override
   public void onState(GroupState state, Roster roster) {
+    if (!roster.getMembers().containsAll(nodes)) {
+      departureSlot = modules.delivery().getExecutedSlot();
+    }
+    nodes = roster.getMembers();
     epoch = state.getEpoch();
     isVoter = roster.isVoter(self.id());
     transfer.updateRoster(roster);
@@ -141,7 +147,8 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     }
     long slotIndex = getStableSnapshot().getSlotIndex();
     RepairTail tail = modules.store().getTail();
-    tail.trim(slotIndex, consumedSlot);
+    // No checkpoint says what a departed node has consumed, and it may be silent for any time.
+    tail.trim(slotIndex, tail.getStartSlot() < departureSlot ? 0 : consumedSlot);
     modules.log().releaseSlots(slotIndex, tail.getStartSlot());
     modules.delivery().releaseBlocks(slotIndex);
   }
