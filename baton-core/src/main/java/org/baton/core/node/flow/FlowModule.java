@@ -1,6 +1,5 @@
 package org.baton.core.node.flow;
 
-import org.baton.core.service.PeerLiveness;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -15,6 +14,7 @@ import org.baton.core.service.GroupLog;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.service.NodeStream;
+import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.service.SyncedSlots;
