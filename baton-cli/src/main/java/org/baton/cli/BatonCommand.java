@@ -1,8 +1,5 @@
 package org.baton.cli;
 
-import org.baton.cli.operator.UndrainCommand;
-import org.baton.cli.operator.DrainCommand;
-import org.baton.cli.operator.ConfigCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -18,7 +15,9 @@ import org.baton.cli.operator.AdminCommand;
 import org.baton.cli.operator.ArchiveCommand;
 import org.baton.cli.operator.AuthorizeFoundingCommand;
 import org.baton.cli.operator.ClusterCommand;
+import org.baton.cli.operator.ConfigCommand;
 import org.baton.cli.operator.CredentialsCommand;
+import org.baton.cli.operator.DrainCommand;
 import org.baton.cli.operator.EvictCommand;
 import org.baton.cli.operator.HistoryCommand;
 import org.baton.cli.operator.LatencyCommand;
@@ -31,6 +30,7 @@ import org.baton.cli.operator.StackCommand;
 import org.baton.cli.operator.StatusCommand;
 import org.baton.cli.operator.SwapCommand;
 import org.baton.cli.operator.TailCommand;
+import org.baton.cli.operator.UndrainCommand;
 import org.baton.cli.operator.UpgradeCommand;
 import org.baton.runtime.NettyLogging;
 import org.baton.runtime.admin.AdminClient;
@@ -71,7 +71,10 @@ public final class BatonCommand {
           TailCommand.class,
           EvictCommand.class,
           ShutdownCommand.class,
-          UpgradeCommand.class, ConfigCommand.class, DrainCommand.class, UndrainCommand.class,
+          UpgradeCommand.class,
+          ConfigCommand.class,
+          DrainCommand.class,
+          UndrainCommand.class,
           ArchiveCommand.class,
           CredentialsCommand.class,
           AuthorizeFoundingCommand.class,

@@ -1,6 +1,5 @@
 package org.baton.cli;
 
-import org.baton.core.platform.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Member;
 import org.baton.api.Termination;
+import org.baton.core.platform.Release;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 

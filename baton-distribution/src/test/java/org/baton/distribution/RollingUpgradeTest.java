@@ -137,9 +137,11 @@ class RollingUpgradeTest {
       client.leave().get();
     }
     assertFinalizationRefusesOldBuild(oldBuild, newBuild, founder);
-    assertThat(runOperatorCommand(oldBuild, 0, founder, "config", "set", "archive-members", "2")).contains("done");
+    assertThat(runOperatorCommand(oldBuild, 0, founder, "config", "set", "archive-members", "2"))
+        .contains("done");
     assertThat(runOperatorCommand(oldBuild, 0, founder, "drain", "m1")).contains("drain m1: done");
-    assertThat(runOperatorCommand(newBuild, 0, founder, "history")).containsSubsequence("finalized", "config set archive-members 2", "drain m1");
+    assertThat(runOperatorCommand(newBuild, 0, founder, "history"))
+        .containsSubsequence("finalized", "config set archive-members 2", "drain m1");
   }
 
   /** The commands are those of the old build, unless they need the new one. */

@@ -1,7 +1,5 @@
 package org.baton.runtime;
 
-import org.baton.core.state.Setting;
-import org.baton.core.state.GroupState;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -41,7 +39,8 @@ import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.send.PipelinedSender;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
-import org.baton.core.state.UpgradeStatus;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Setting;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.admin.AdminServer;
 import org.baton.runtime.disk.FileDisk;
@@ -279,10 +278,14 @@ final class RuntimeMember implements ManagedMember {
   }
 
   @Override
-  public Optional<GroupState> findDurableState() { return member.findDurableState(); }
+  public Optional<GroupState> findDurableState() {
+    return member.findDurableState();
+  }
 
   @Override
-  public CompletableFuture<Optional<String>> requestSetting(Setting setting, String requester) { return member.requestSetting(setting, requester); }
+  public CompletableFuture<Optional<String>> requestSetting(Setting setting, String requester) {
+    return member.requestSetting(setting, requester);
+  }
 
   @Override
   public CompletableFuture<Optional<String>> requestLevel(int level, String requester) {

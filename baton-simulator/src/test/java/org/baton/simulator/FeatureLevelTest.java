@@ -173,7 +173,16 @@ final class FeatureLevelTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 1", "true, 2", "true, 3", "true, 6", "false, 1", "false, 2", "false, 3", "false, 6"})
+  @CsvSource({
+    "true, 1",
+    "true, 2",
+    "true, 3",
+    "true, 6",
+    "false, 1",
+    "false, 2",
+    "false, 3",
+    "false, 6"
+  })
   void membersAgreeOnTheLevelAfterACrashDuringItsRise(boolean losesPower, int delayMillis) {
     runScript(
         RestartScripts.createSettings(6).withHostCount(3),
@@ -188,7 +197,8 @@ final class FeatureLevelTest {
             cluster.getFaults().crash(Scripts.getLeader(cluster), true);
             cluster.runFor(Duration.ofSeconds(5));
           }
-          assertThat(listLevels(cluster)).containsOnly(wasConfirmed ? NEXT_LEVEL : listLevels(cluster).getFirst());
+          assertThat(listLevels(cluster))
+              .containsOnly(wasConfirmed ? NEXT_LEVEL : listLevels(cluster).getFirst());
           raiseLevel(cluster);
         });
   }

@@ -1,24 +1,25 @@
 package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.baton.simulator.Scripts.awaitCondition;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
-import static org.baton.simulator.RestartScripts.runScript;
-import static org.baton.simulator.RestartScripts.restartAll;
-import static org.baton.simulator.RestartScripts.restart;
-import static org.baton.simulator.RestartScripts.listOthers;
 import static org.baton.simulator.RestartScripts.listArchiving;
+import static org.baton.simulator.RestartScripts.listOthers;
 import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.restart;
+import static org.baton.simulator.RestartScripts.restartAll;
+import static org.baton.simulator.RestartScripts.runScript;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.time.Duration;
+import org.baton.api.MemberStatus;
+import org.baton.core.state.Setting;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.baton.simulator.cluster.Cluster;
-import org.baton.simulator.cluster.SimulatedMember;
-import org.baton.core.state.Setting;
-import org.baton.api.MemberStatus;
 
 /** {@code baton config set} and {@code baton drain}, under load. */
 final class GroupSettingsTest {
@@ -34,8 +35,19 @@ final class GroupSettingsTest {
           // Every member still has the founder's value, 3, in its configuration.
           losePower(cluster, cluster.listRunning());
           restart(cluster, List.copyOf(cluster.getMembers()));
-          awaitCondition(cluster, () -> cluster.listActive().size() == 6 && listArchiving(cluster).size() == 4, TIMEOUT);
-          assertThat(cluster.listActive().getFirst().findDurableState().orElseThrow().settings().changes()).hasSize(3);
+          awaitCondition(
+              cluster,
+              () -> cluster.listActive().size() == 6 && listArchiving(cluster).size() == 4,
+              TIMEOUT);
+          assertThat(
+                  cluster
+                      .listActive()
+                      .getFirst()
+                      .findDurableState()
+                      .orElseThrow()
+                      .settings()
+                      .changes())
+              .hasSize(3);
         });
   }
 
@@ -83,14 +95,19 @@ final class GroupSettingsTest {
     runScript(
         4,
         cluster -> {
-          List<String> hosts = cluster.listActive().stream().map(it -> it.getSelf().host()).toList();
+          List<String> hosts =
+              cluster.listActive().stream().map(it -> it.getSelf().host()).toList();
           changeSetting(cluster, new Setting.HostDrain(hosts.getFirst(), true));
 
           assertThat(requestSetting(cluster, new Setting.HostDrain(hosts.getLast(), true)))
-              .contains("the other undrained hosts have 2 members, but a majority and the archive need 3");
+              .contains(
+                  "the other undrained hosts have 2 members, but a majority and the archive need 3");
           assertThat(requestSetting(cluster, new Setting.HostDrain("other", true)))
               .contains("no member of the view has the host 'other'");
-          assertThat(requestSetting(cluster, new Setting.ArchiveSize(1))).get().asString().contains("at least 2");
+          assertThat(requestSetting(cluster, new Setting.ArchiveSize(1)))
+              .get()
+              .asString()
+              .contains("at least 2");
         });
   }
 
@@ -102,7 +119,9 @@ final class GroupSettingsTest {
     assertThat(requestSetting(cluster, setting)).isEmpty();
     awaitCondition(
         cluster,
-        () -> cluster.listActive().stream().allMatch(it -> it.findDurableState().filter(setting::isInForce).isPresent()),
+        () ->
+            cluster.listActive().stream()
+                .allMatch(it -> it.findDurableState().filter(setting::isInForce).isPresent()),
         TIMEOUT);
   }
 
@@ -114,7 +133,9 @@ final class GroupSettingsTest {
     MemberStatus status = getStatus(cluster);
     return status.view().members().stream()
         .filter(member -> member.host().equals(host))
-        .allMatch(it -> status.roles().demoted().contains(it) && !status.archive().members().contains(it));
+        .allMatch(
+            it ->
+                status.roles().demoted().contains(it) && !status.archive().members().contains(it));
   }
 
   private static MemberStatus getStatus(Cluster cluster) {

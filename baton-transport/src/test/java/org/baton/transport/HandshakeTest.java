@@ -56,7 +56,8 @@ class HandshakeTest {
     assertThat(Handshake.decodeHello(extended.skipBytes(FrameDecoder.PREFIX_BYTES)))
         .isEqualTo(Handshake.decodeHello(hello.skipBytes(FrameDecoder.PREFIX_BYTES)));
     ByteBuf reply = updateChecksum(Handshake.encodeAcceptance(server.peer).writeLong(7));
-    assertThat(Handshake.decodeReply(reply.skipBytes(FrameDecoder.PREFIX_BYTES))).isEqualTo(server.peer);
+    assertThat(Handshake.decodeReply(reply.skipBytes(FrameDecoder.PREFIX_BYTES)))
+        .isEqualTo(server.peer);
   }
 
   @Test

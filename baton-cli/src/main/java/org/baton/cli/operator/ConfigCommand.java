@@ -1,8 +1,8 @@
 package org.baton.cli.operator;
 
+import org.baton.core.state.Setting;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
-import org.baton.core.state.Setting;
 
 /** {@code baton config}. */
 @Command(
@@ -24,7 +24,8 @@ public final class ConfigCommand {
     @Override
     void prepareRequest() {
       if (!name.equals(ARCHIVE_MEMBERS)) {
-        throw new IllegalArgumentException("the setting '" + name + "' is unknown; expected " + ARCHIVE_MEMBERS);
+        throw new IllegalArgumentException(
+            "the setting '" + name + "' is unknown; expected " + ARCHIVE_MEMBERS);
       }
     }
 

@@ -1,13 +1,13 @@
 package org.baton.cli.operator;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
-import org.baton.core.state.Setting;
 import java.util.List;
 import java.util.Optional;
+import org.baton.api.ArchiveMember;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
-import org.baton.api.ArchiveMember;
+import org.baton.core.state.Setting;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 
 /** {@code baton drain}. */
 @Command(
@@ -37,7 +37,9 @@ public final class DrainCommand extends SettingCommand {
       if (member.host().equals(host)) {
         return Optional.of(member + " is still an archive member");
       }
-      if (archives.stream().noneMatch(it -> it.member().equals(member) && it.state() == ArchiveMember.State.SYNCED)) {
+      if (archives.stream()
+          .noneMatch(
+              it -> it.member().equals(member) && it.state() == ArchiveMember.State.SYNCED)) {
         return Optional.of("the archive of " + member + " is not synced");
       }
     }

@@ -1,11 +1,11 @@
 package org.baton.cli.operator;
 
-import org.baton.core.state.GroupSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.baton.api.SwapRecord;
 import org.baton.core.state.Features;
+import org.baton.core.state.GroupSettings;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.MemberReport;
 import picocli.CommandLine.Command;
@@ -29,10 +29,20 @@ public final class HistoryCommand extends AdminCommand {
     }
     List<SwapRecord> swaps = new ArrayList<>(report.status().swaps());
     for (Features.LevelChange change : report.upgrade().changes()) {
-      insertChange(swaps, "level-" + change.level(), change.requester(), change.index(), "finalized feature level " + change.level());
+      insertChange(
+          swaps,
+          "level-" + change.level(),
+          change.requester(),
+          change.index(),
+          "finalized feature level " + change.level());
     }
     for (GroupSettings.Change change : report.settings().changes()) {
-      insertChange(swaps, "setting-" + change.revision(), change.requester(), change.index(), change.command());
+      insertChange(
+          swaps,
+          "setting-" + change.revision(),
+          change.requester(),
+          change.index(),
+          change.command());
     }
     List<List<?>> rows = new ArrayList<>();
     rows.add(List.of("REQUEST", "INDEX", "OUTCOME", "REQUESTER", "MODULES", "REASON"));
@@ -50,7 +60,8 @@ public final class HistoryCommand extends AdminCommand {
     return checkMajority(report, "its history may be out of date") ? ExitCode.OK : EXIT_FAILED;
   }
 
-  private static void insertChange(List<SwapRecord> swaps, String id, String requester, long index, String description) {
+  private static void insertChange(
+      List<SwapRecord> swaps, String id, String requester, long index, String description) {
     swaps.add(
         (int) swaps.stream().takeWhile(it -> it.index() <= index).count(),
         new SwapRecord(id, requester, List.of(), SwapRecord.State.COMPLETED, index, description));

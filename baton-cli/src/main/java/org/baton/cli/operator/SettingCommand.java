@@ -1,17 +1,16 @@
 package org.baton.cli.operator;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
-import org.baton.core.state.Setting;
-import org.baton.runtime.admin.AdminClient;
-import org.baton.runtime.admin.MemberReport;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.ExitCode;
 import java.time.Duration;
-import org.baton.cli.config.Units.DurationConverter;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.MemberStatus;
+import org.baton.cli.config.Units.DurationConverter;
+import org.baton.core.state.Setting;
+import org.baton.runtime.admin.AdminClient;
+import org.baton.runtime.admin.MemberReport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
 
 /** A command that changes one {@link Setting} of the running group. */
 @Command(
@@ -35,8 +34,8 @@ abstract class SettingCommand extends AdminCommand {
 
   abstract Setting getSetting();
 
- /** Throws {@link IllegalArgumentException} for input that does not suit the group. */
- void checkRequest(MemberReport report) {}
+  /** Throws {@link IllegalArgumentException} for input that does not suit the group. */
+  void checkRequest(MemberReport report) {}
 
   /** Describes what the group has yet to do for the setting. */
   Optional<String> findPendingWork(MemberStatus status) {
@@ -49,13 +48,15 @@ abstract class SettingCommand extends AdminCommand {
       return EXIT_FAILED;
     }
     checkRequest(report);
- long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     try {
       client.changeSetting(getSetting(), timeout);
       while (true) {
         MemberReport latest = client.getStatus();
         Optional<String> pending =
-            latest.status().hasMajority() ? findPendingWork(latest.status()) : Optional.of("no member has a majority");
+            latest.status().hasMajority()
+                ? findPendingWork(latest.status())
+                : Optional.of("no member has a majority");
         if (pending.isEmpty()) {
           console.printResult(latest.settings(), List.of(getSetting().describe() + ": done"));
           return ExitCode.OK;
@@ -70,7 +71,8 @@ abstract class SettingCommand extends AdminCommand {
       console.printError(e.getMessage() + "; nothing changed");
       return EXIT_FAILED;
     } catch (AdminClient.UnavailableException e) {
-      console.printError("the change is not confirmed, and may still take effect: " + e.getMessage());
+      console.printError(
+          "the change is not confirmed, and may still take effect: " + e.getMessage());
       return EXIT_UNKNOWN;
     }
   }

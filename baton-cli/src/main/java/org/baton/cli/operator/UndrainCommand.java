@@ -1,9 +1,9 @@
 package org.baton.cli.operator;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
 import org.baton.core.state.Setting;
 import org.baton.runtime.admin.MemberReport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 
 /** {@code baton undrain}. */
 @Command(name = "undrain", description = "Let a drained host have roles and an archive again.")
@@ -16,7 +16,8 @@ public final class UndrainCommand extends SettingCommand {
     if (!report.settings().drainedHosts().contains(host)
         && report.status().view().members().stream().noneMatch(it -> it.host().equals(host))) {
       throw new IllegalArgumentException(
-          "the host '%s' is unknown; the drained ones are %s".formatted(host, report.settings().drainedHosts()));
+          "the host '%s' is unknown; the drained ones are %s"
+              .formatted(host, report.settings().drainedHosts()));
     }
   }
 

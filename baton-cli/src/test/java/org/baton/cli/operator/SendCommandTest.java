@@ -41,7 +41,8 @@ class SendCommandTest implements Application {
               report.version(),
               report.status(),
               report.diagnostics(),
-              report.upgrade(), report.settings()));
+              report.upgrade(),
+              report.settings()));
 
       assertThat(output.toString()).contains("accepted: message 1 of " + self);
     }

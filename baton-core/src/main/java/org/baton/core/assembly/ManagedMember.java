@@ -1,7 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.state.Setting;
-import org.baton.core.state.GroupState;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +12,8 @@ import org.baton.core.latency.Stage;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.send.PipelinedSender;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Setting;
 import org.baton.core.state.UpgradeStatus;
 
 /**

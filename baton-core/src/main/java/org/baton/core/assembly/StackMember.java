@@ -1,7 +1,5 @@
 package org.baton.core.assembly;
 
-import java.util.function.Function;
-import org.baton.core.state.Setting;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.baton.api.Application;
 import org.baton.api.Departure;
@@ -45,7 +44,7 @@ import org.baton.core.stack.HandlerGuard;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Removal;
-import org.baton.core.state.UpgradeStatus;
+import org.baton.core.state.Setting;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 
@@ -319,16 +318,22 @@ public final class StackMember implements ManagedMember {
   }
 
   private CompletableFuture<Optional<String>> submitUnlessRefused(
-      Function<GroupState, Optional<String>> findRefusal, Function<GroupState, Command> createCommand) {
-    return driver.getPendingCalls().submitCall(
-        result -> {
-          GroupState state = driver.getStatusPublisher().findExecutedState().orElse(null);
-          Optional<String> refusal = state == null ? Optional.of(self + " has not joined a group") : findRefusal.apply(state);
-          if (state != null && refusal.isEmpty()) {
-            modules.node().submit(new NodeRequest.Submit(createCommand.apply(state)));
-          }
-          result.accept(refusal);
-        });
+      Function<GroupState, Optional<String>> findRefusal,
+      Function<GroupState, Command> createCommand) {
+    return driver
+        .getPendingCalls()
+        .submitCall(
+            result -> {
+              GroupState state = driver.getStatusPublisher().findExecutedState().orElse(null);
+              Optional<String> refusal =
+                  state == null
+                      ? Optional.of(self + " has not joined a group")
+                      : findRefusal.apply(state);
+              if (state != null && refusal.isEmpty()) {
+                modules.node().submit(new NodeRequest.Submit(createCommand.apply(state)));
+              }
+              result.accept(refusal);
+            });
   }
 
   @Override

@@ -128,7 +128,14 @@ final class DurabilityEditor {
 
   void setArchiveSize(int size) {
     if (state != null) {
-      state = new Durability(size, state.restart(), state.established(), state.record(), state.prepared(), state.nomineeIds());
+      state =
+          new Durability(
+              size,
+              state.restart(),
+              state.established(),
+              state.record(),
+              state.prepared(),
+              state.nomineeIds());
     }
   }
 

@@ -10,7 +10,8 @@ import java.util.stream.Stream;
  * @param revision the number of changes
  * @param changes the latest ones, oldest first
  */
-public record GroupSettings(long revision, List<String> drainedHosts, boolean hasChangedArchiveSize, List<Change> changes) {
+public record GroupSettings(
+    long revision, List<String> drainedHosts, boolean hasChangedArchiveSize, List<Change> changes) {
   public static final GroupSettings NONE = new GroupSettings(0, List.of(), false, List.of());
 
   private static final int MAX_CHANGE_COUNT = 64;
@@ -31,6 +32,8 @@ public record GroupSettings(long revision, List<String> drainedHosts, boolean ha
         change.revision(),
         List.copyOf(hosts),
         hasChangedArchiveSize || setting instanceof Setting.ArchiveSize,
-        Stream.concat(changes.stream().skip(changes.size() < MAX_CHANGE_COUNT ? 0 : 1), Stream.of(change)).toList());
+        Stream.concat(
+                changes.stream().skip(changes.size() < MAX_CHANGE_COUNT ? 0 : 1), Stream.of(change))
+            .toList());
   }
 }

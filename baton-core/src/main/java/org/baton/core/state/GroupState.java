@@ -19,9 +19,16 @@ public record GroupState(
     Deployment deployment,
     Optional<Durability> durability,
     ShutdownPhase shutdown,
-    Features features, GroupSettings settings) {
+    Features features,
+    GroupSettings settings) {
   public GroupState(Membership membership, Deployment deployment, Optional<Durability> durability) {
-    this(membership, deployment, durability, ShutdownPhase.NONE, Features.UNRECORDED, GroupSettings.NONE);
+    this(
+        membership,
+        deployment,
+        durability,
+        ShutdownPhase.NONE,
+        Features.UNRECORDED,
+        GroupSettings.NONE);
   }
 
   /** Returns the first state of a memory-only group. */
@@ -36,10 +43,13 @@ public record GroupState(
         Deployment.found(modules),
         Optional.empty(),
         ShutdownPhase.NONE,
-        Features.found(founder, release), GroupSettings.NONE);
+        Features.found(founder, release),
+        GroupSettings.NONE);
   }
 
-  /** Returns the first state of a generation, with the modules, level and settings of this state. */
+  /**
+   * Returns the first state of a generation, with the modules, level and settings of this state.
+   */
   public GroupState startGeneration(
       Peer founder, Release release, List<Departure> departures, Durability provisional) {
     Membership first = Membership.found(founder, provisional.record().epoch(), departures);
@@ -48,7 +58,8 @@ public record GroupState(
         deployment,
         Optional.of(provisional),
         ShutdownPhase.NONE,
-        features.startGeneration(founder, release), settings);
+        features.startGeneration(founder, release),
+        settings);
   }
 
   public GroupState withMembers(Membership newMembership, Optional<Durability> newDurability) {
@@ -110,7 +121,8 @@ public record GroupState(
     if (shutdown != ShutdownPhase.NONE || durability.filter(Durability::isSealed).isPresent()) {
       return Optional.of("the group is shutting down");
     }
-    return Optional.empty(); }
+    return Optional.empty();
+  }
 
   public boolean isArchiving(long memberId) {
     return durability.filter(it -> it.collectArchivingIds().contains(memberId)).isPresent();

@@ -3,8 +3,8 @@ package org.baton.core.state;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.baton.api.Peer;
 import org.baton.api.MemberConfig;
+import org.baton.api.Peer;
 
 /** A value that an operator sets for the running group. */
 public sealed interface Setting {
@@ -20,7 +20,8 @@ public sealed interface Setting {
   record ArchiveSize(int memberCount) implements Setting {
     @Override
     public boolean isInForce(GroupState state) {
-      return memberCount > 0 && state.durability().filter(it -> it.archiveSize() == memberCount).isPresent();
+      return memberCount > 0
+          && state.durability().filter(it -> it.archiveSize() == memberCount).isPresent();
     }
 
     @Override
@@ -30,7 +31,8 @@ public sealed interface Setting {
       }
       // The value 1 is also in the view records, where it changes the rules of a restart.
       return memberCount < 2 || state.durability().get().archiveSize() == 1
-          ? Optional.of("archive-members must be at least 2, before and after the change; only a founding or a forced restart changes it to or from 1")
+          ? Optional.of(
+              "archive-members must be at least 2, before and after the change; only a founding or a forced restart changes it to or from 1")
           : Optional.empty();
     }
 

@@ -32,7 +32,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
     Membership membership = current.membership();
     ShutdownPhase shutdown = current.shutdown();
     Features features = current.features();
- GroupSettings settings = current.settings();
+    GroupSettings settings = current.settings();
     boolean hasNewDelegate = false;
     for (Command command : commands) {
       switch (command) {
@@ -61,7 +61,9 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
           if (membership.epoch() == current.getEpoch()
               && epoch == current.getEpoch()
               && level > features.level()
-              && new GroupState(membership, current.deployment(), views.build(), shutdown, features, settings).findLevelRefusal(level)
+              && new GroupState(
+                      membership, current.deployment(), views.build(), shutdown, features, settings)
+                  .findLevelRefusal(level)
                   .isEmpty()) {
             membership = views.changeView(membership, membership.startNextEpoch());
             features =
@@ -69,8 +71,12 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
           }
         }
         case Command.ChangeSetting(long revision, Setting setting, String requester) -> {
-          var state = new GroupState(membership, current.deployment(), views.build(), shutdown, features, settings);
-          if (revision == settings.revision() && !setting.isInForce(state) && state.findSettingRefusal(setting).isEmpty()) {
+          var state =
+              new GroupState(
+                  membership, current.deployment(), views.build(), shutdown, features, settings);
+          if (revision == settings.revision()
+              && !setting.isInForce(state)
+              && state.findSettingRefusal(setting).isEmpty()) {
             settings = settings.addChange(setting, orderedIndex, requester);
             if (setting instanceof Setting.ArchiveSize(int memberCount)) {
               views.setArchiveSize(memberCount);
@@ -141,7 +147,8 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
       editor.abortPendingSwap("the group is shutting down");
     }
     editor.advanceSwap(membership.voters());
-    GroupState next = new GroupState(membership, editor.build(), views.build(), shutdown, features, settings);
+    GroupState next =
+        new GroupState(membership, editor.build(), views.build(), shutdown, features, settings);
     if (!next.equals(current)) {
       // An older release would lose these parts, and would differ from this one once they count.
       next = STATE_CODEC.restrictToLevel(next, next.getLevel()).orElseThrow();
@@ -161,7 +168,8 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
             editor.build(),
             last.durability(),
             ShutdownPhase.NONE,
-            last.features(), last.settings()),
+            last.features(),
+            last.settings()),
         swapEvents);
   }
 

@@ -1,6 +1,5 @@
 package org.baton.runtime.admin;
 
-import org.baton.core.state.Setting;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.epoll.Epoll;
@@ -32,6 +31,7 @@ import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.core.member.diagnostics.MessageTap;
+import org.baton.core.state.Setting;
 import org.baton.core.state.UpgradeStatus;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
@@ -277,8 +277,10 @@ public final class AdminClient {
   }
 
   /** Like {@link #raiseLevel}. */
-  public void changeSetting(Setting setting, Duration timeout) throws RefusedException, UnavailableException {
-    askAnyMember(new AdminMessage.ChangeSetting(setting), AdminMessage.SettingChanged.class, timeout);
+  public void changeSetting(Setting setting, Duration timeout)
+      throws RefusedException, UnavailableException {
+    askAnyMember(
+        new AdminMessage.ChangeSetting(setting), AdminMessage.SettingChanged.class, timeout);
   }
 
   private <T> T askAnyMember(AdminMessage request, Class<T> replyType, Duration timeout)

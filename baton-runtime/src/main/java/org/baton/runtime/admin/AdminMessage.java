@@ -1,6 +1,5 @@
 package org.baton.runtime.admin;
 
-import org.baton.core.state.Setting;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.core.member.diagnostics.MessageTap;
+import org.baton.core.state.Setting;
 import org.baton.core.state.UpgradeStatus;
 import org.baton.core.system.VersionedCodec;
 import org.baton.spi.codec.Codec;

@@ -1,19 +1,17 @@
 package org.baton.runtime.admin;
 
-import java.util.function.Predicate;
-import java.util.Optional;
-import org.baton.core.state.GroupState;
-import org.baton.core.state.Setting;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.baton.api.MemberStatus;
 import org.baton.api.PendingRestart;
 import org.baton.api.SwapRecord;
@@ -22,6 +20,8 @@ import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.transfer.JarLibrary;
 import org.baton.core.platform.Release;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Setting;
 import org.baton.core.text.PlainText;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.loader.JarModuleLoader;
@@ -82,10 +82,16 @@ public final class AdminServer implements Consumer<AdminConnection> {
         case AdminMessage.Tail() -> streamMessages(connection);
         case AdminMessage.Evict request -> requestEviction(request, connection);
         case AdminMessage.RaiseLevel(int level) ->
-            repeatRequest(state -> state.getLevel() >= level, requester -> member.requestLevel(level, requester), connection)
+            repeatRequest(
+                    state -> state.getLevel() >= level,
+                    requester -> member.requestLevel(level, requester),
+                    connection)
                 .orElseGet(() -> new AdminMessage.LevelRaised(member.getUpgradeStatus()));
         case AdminMessage.ChangeSetting(Setting setting) ->
-            repeatRequest(setting::isInForce, requester -> member.requestSetting(setting, requester), connection)
+            repeatRequest(
+                    setting::isInForce,
+                    requester -> member.requestSetting(setting, requester),
+                    connection)
                 .orElseGet(AdminMessage.SettingChanged::new);
         case AdminMessage.ShutDown() -> {
           LOGGER.warn("The shutdown of the group is requested by {}", getOperator(connection));
@@ -181,7 +187,10 @@ public final class AdminServer implements Consumer<AdminConnection> {
   }
 
   /** Returns empty once the durable state {@code hasEffect}, and otherwise the failure. */
-  private Optional<AdminMessage> repeatRequest(Predicate<GroupState> hasEffect, Function<String, CompletableFuture<Optional<String>>> request, AdminConnection connection)
+  private Optional<AdminMessage> repeatRequest(
+      Predicate<GroupState> hasEffect,
+      Function<String, CompletableFuture<Optional<String>>> request,
+      AdminConnection connection)
       throws IOException, InterruptedException {
     while (member.findDurableState().filter(hasEffect).isEmpty()) {
       if (!member.getStatus().hasMajority()) {
@@ -195,11 +204,14 @@ public final class AdminServer implements Consumer<AdminConnection> {
                       .<AdminMessage>map(AdminMessage.Refused::new)
                       .orElseGet(AdminMessage.Heartbeat::new),
               connection);
-      if (!(reply instanceof AdminMessage.Heartbeat)) { return Optional.of(reply); }
+      if (!(reply instanceof AdminMessage.Heartbeat)) {
+        return Optional.of(reply);
+      }
       reply.sendTo(connection);
       Thread.sleep(PROGRESS_INTERVAL_MILLIS);
     }
-    return Optional.empty(); }
+    return Optional.empty();
+  }
 
   private static String getOperator(AdminConnection connection) {
     return connection.getPeerCertificates().stream()

@@ -1,13 +1,13 @@
 package org.baton.runtime.admin;
 
-import org.baton.core.state.GroupSettings;
-import org.baton.core.state.GroupState;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Baton;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
 import org.baton.core.assembly.ManagedMember;
 import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.state.GroupSettings;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.UpgradeStatus;
 
 /**
@@ -20,7 +20,8 @@ public record MemberReport(
     String version,
     MemberStatus status,
     Diagnostics diagnostics,
-    UpgradeStatus upgrade, GroupSettings settings) {
+    UpgradeStatus upgrade,
+    GroupSettings settings) {
   /** See {@link ManagedMember#collectDiagnostics}. */
   public static CompletableFuture<MemberReport> collectFrom(
       ManagedMember member, Diagnostics.Coverage coverage) {
@@ -33,6 +34,10 @@ public record MemberReport(
                     Baton.getVersion(),
                     member.getStatus(),
                     it,
-                    member.getUpgradeStatus(), member.findDurableState().map(GroupState::settings).orElse(GroupSettings.NONE)));
+                    member.getUpgradeStatus(),
+                    member
+                        .findDurableState()
+                        .map(GroupState::settings)
+                        .orElse(GroupSettings.NONE)));
   }
 }

@@ -181,7 +181,7 @@ class AdminProtocolTest {
         (_, method, arguments) ->
             switch (method.getName()) {
               case "getUpgradeStatus" -> UpgradeStatus.UNKNOWN;
- case "findDurableState" -> Optional.empty();
+              case "findDurableState" -> Optional.empty();
               case "getSelf" -> self;
               case "getStatus" -> createStatus(hasMajority);
               case "collectDiagnostics" -> CompletableFuture.completedFuture(NO_DIAGNOSTICS);

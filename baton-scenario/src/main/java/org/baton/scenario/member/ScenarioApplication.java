@@ -1,6 +1,5 @@
 package org.baton.scenario.member;
 
-import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.BitSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.Peer;
@@ -29,7 +29,7 @@ final class ScenarioApplication implements Application {
   private final DeliveryThrottle throttle;
   private final SeededState state;
   private LongSupplier currentGeneration = () -> 1;
- private long generation = 1;
+  private long generation = 1;
   private long rolesIndex = -1;
   private int rolesOrdinal;
 
@@ -42,9 +42,11 @@ final class ScenarioApplication implements Application {
   }
 
   /** Sets the identity, which is known only after the callbacks may have started. */
-  /** A member that joins after a restart gets no {@link #onRestart}, and asks for its generation. */
- void setSelf(Peer peer, LongSupplier memberGeneration) {
- currentGeneration = memberGeneration;
+  /**
+   * A member that joins after a restart gets no {@link #onRestart}, and asks for its generation.
+   */
+  void setSelf(Peer peer, LongSupplier memberGeneration) {
+    currentGeneration = memberGeneration;
     self.complete(peer);
   }
 

@@ -1,7 +1,5 @@
 package org.baton.simulator.cluster;
 
-import org.baton.core.state.Setting;
-import org.baton.core.state.GroupState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -37,6 +35,8 @@ import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.DurableView;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Setting;
 import org.baton.core.state.UpgradeStatus;
 import org.baton.core.storage.record.MemberRecord;
 import org.baton.simulator.platform.SimulatedProcess;

@@ -53,7 +53,12 @@ public final class DivergenceScript implements BiFunction<Long, String, List<Str
     return switch (target.fault()) {
       case FORGOTTEN_RELEASES ->
           new GroupState(
-              next, after.deployment(), after.durability(), after.shutdown(), Features.UNRECORDED, after.settings());
+              next,
+              after.deployment(),
+              after.durability(),
+              after.shutdown(),
+              Features.UNRECORDED,
+              after.settings());
       case REVERSED_VIEW ->
           changesView
               ? after.withMembers(

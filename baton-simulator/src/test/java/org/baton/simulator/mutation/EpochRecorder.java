@@ -1,17 +1,11 @@
 package org.baton.simulator.mutation;
 
-import org.baton.core.service.GroupLog;
-import org.baton.core.state.Setting;
-import org.baton.core.state.Installation;
-import org.baton.core.state.GroupState;
-import org.baton.core.state.Command;
-import org.baton.api.ModuleKind;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +13,17 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
+import org.baton.core.service.GroupLog;
 import org.baton.core.service.Lanes;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.Slot;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Installation;
+import org.baton.core.state.Setting;
 import org.baton.simulator.schedule.RandomRun;
 import org.baton.simulator.schedule.RunSettings;
 import org.baton.spi.codec.Codec;
@@ -37,17 +37,20 @@ public final class EpochRecorder implements BiFunction<Long, String, List<String
           "node/execution/DeliveryModule",
           "execute(slot, current);",
           "%s.recordSlot(self, current.epochStart(), slot, lanePositions, lanes);"
-.formatted(EpochRecorder.class.getName()) + " %s.injectCommand(slot, current.state(), log); execute(slot, current);"
-              .formatted(EpochRecorder.class.getName()));
+                  .formatted(EpochRecorder.class.getName())
+              + " %s.injectCommand(slot, current.state(), log); execute(slot, current);"
+                  .formatted(EpochRecorder.class.getName()));
 
   private static final Codec<EpochStart> START_CODEC = Codec.of(EpochStart.class);
   private static final Codec<Slot> SLOT_CODEC = Codec.of(Slot.class);
   private static final int MAX_SLOT_COUNT = 400;
- private static final int INJECTION_INTERVAL = 97;
+  private static final int INJECTION_INTERVAL = 97;
 
   private static final Map<Object, RecordedEpoch> EPOCHS = new LinkedHashMap<>();
 
-  /** The epochs in which a deposed delegate has executed a slot of a turn that it then abandoned. */
+  /**
+   * The epochs in which a deposed delegate has executed a slot of a turn that it then abandoned.
+   */
   private static final Set<Object> AMBIGUOUS_KEYS = new HashSet<>();
 
   public EpochRecorder() {}
@@ -63,10 +66,14 @@ public final class EpochRecorder implements BiFunction<Long, String, List<String
     List<Command> commands =
         List.of(
             new Command.ReportMissedDeadline(order.instanceId()),
-            new Command.RecordLocalFailure(order.installationId(), new Installation.LocalFailure(member, 1)),
+            new Command.RecordLocalFailure(
+                order.installationId(), new Installation.LocalFailure(member, 1)),
             new Command.ReportFault(ModuleKind.TOTAL_ORDER, order.installationId(), "injected"),
             new Command.ChangeSetting(revision, new Setting.ArchiveSize(4), "operator"),
-            new Command.ChangeSetting(revision, new Setting.HostDrain(member.host(), state.settings().drainedHosts().isEmpty()), "operator"),
+            new Command.ChangeSetting(
+                revision,
+                new Setting.HostDrain(member.host(), state.settings().drainedHosts().isEmpty()),
+                "operator"),
             new Command.RaiseLevel(state.getEpoch(), state.getLevel() + 1, "operator"),
             new Command.Barrier(0, 1),
             new Command.MarkRecord(0));
@@ -125,7 +132,7 @@ public final class EpochRecorder implements BiFunction<Long, String, List<String
       RunSettings settings = RunSettings.draw(seed, 3 + (int) (seed % 5));
       var _ = RandomRun.run(seed, seed % 3 == 0 ? settings : settings.withArchive(seed), null);
       EPOCHS.keySet().removeAll(AMBIGUOUS_KEYS);
- EPOCHS
+      EPOCHS
           .values()
           .forEach(epoch -> epochsByTypes.putIfAbsent(collectCommandTypes(epoch), epoch));
     }

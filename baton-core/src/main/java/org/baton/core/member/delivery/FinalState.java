@@ -1,7 +1,7 @@
 package org.baton.core.member.delivery;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -10,7 +10,6 @@ import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.SwapHistory;
-import org.baton.core.state.UpgradeStatus;
 import org.jspecify.annotations.Nullable;
 
 /** The modules, swap outcomes, departures and settings that no crash can undo. Thread-safe. */
@@ -52,8 +51,8 @@ final class FinalState {
   }
 
   Optional<GroupState> findDurableState() {
- return Optional.ofNullable(durableState);
-}
+    return Optional.ofNullable(durableState);
+  }
 
   private void updateSwaps() {
     if (durableHistory == null) {

@@ -17,7 +17,6 @@ import org.baton.core.slot.SlotEvent;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.PendingSwap;
-import org.baton.core.state.UpgradeStatus;
 import org.baton.core.storage.record.LogEntry;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ProtocolModule;
@@ -173,7 +172,9 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
   }
 
   /** Thread-safe. */
-  public Optional<GroupState> findDurableState() { return finalState.findDurableState(); }
+  public Optional<GroupState> findDurableState() {
+    return finalState.findDurableState();
+  }
 
   public Optional<GroupState> findExecutedState() {
     return Optional.ofNullable(state);

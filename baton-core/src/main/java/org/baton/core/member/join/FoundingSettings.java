@@ -25,12 +25,13 @@ public record FoundingSettings(int archiveMembers, List<ModuleSpec> modules) {
   }
 
   /**
-   * Describes a setting that {@code state} lacks. After a swap, initial modules have no meaning, and
-   * after an operator has set the archive's size, neither has the initial one.
+   * Describes a setting that {@code state} lacks. After a swap, initial modules have no meaning,
+   * and after an operator has set the archive's size, neither has the initial one.
    */
   public Optional<String> findConflict(GroupState state) {
     int archiveSize = state.durability().map(it -> it.archiveSize()).orElse(archiveMembers);
-    if (findArchiveSize().orElse(archiveSize) != archiveSize && !state.settings().hasChangedArchiveSize()) {
+    if (findArchiveSize().orElse(archiveSize) != archiveSize
+        && !state.settings().hasChangedArchiveSize()) {
       return Optional.of(
           "archiveMembers (--archive-members) is %d, but the group has %s; remove the setting, which only a founding or a forced restart applies"
               .formatted(

@@ -310,7 +310,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   /** Roles and swap approvals change often, and mean nothing after a restart. */
   private static boolean needsArchiving(GroupState before, GroupState after) {
     return after.getEpoch() != before.getEpoch()
- || after.settings().revision() != before.settings().revision()
+        || after.settings().revision() != before.settings().revision()
         || after.deployment().awaitsStarts() != before.deployment().awaitsStarts()
         || !after.deployment().history().equals(before.deployment().history());
   }

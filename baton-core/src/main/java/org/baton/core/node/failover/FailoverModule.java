@@ -77,8 +77,7 @@ public final class FailoverModule implements ProtocolModule, Group.Events {
 
   private void replaceFailures(GroupState state, Roster current) {
     moduleFaultPolicy.reportFaultyInstallations(state, current);
-    rolePolicy.changeRoles(state,
-        current,
-        moduleFaultPolicy.listIneligibleIds(state.deployment(), current));
+    rolePolicy.changeRoles(
+        state, current, moduleFaultPolicy.listIneligibleIds(state.deployment(), current));
   }
 }

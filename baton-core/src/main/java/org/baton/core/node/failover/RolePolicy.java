@@ -1,10 +1,9 @@
 package org.baton.core.node.failover;
 
-import org.baton.core.state.GroupState;
-import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -16,6 +15,7 @@ import org.baton.core.service.RepeatedCommand;
 import org.baton.core.service.ResponseTimes;
 import org.baton.core.service.Statuses;
 import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Quorums;
 import org.baton.core.timing.Backoff;
@@ -120,11 +120,16 @@ final class RolePolicy {
 
   /** Drained nodes take roles again while no other node is eligible. */
   private static Set<Long> addDrainedNodes(Set<Long> nodeIds, List<String> hosts, Roster roster) {
-    if (hosts.isEmpty() || roster.getVoters().stream().filter(roster::isEligible).allMatch(it -> hosts.contains(it.host()))) {
+    if (hosts.isEmpty()
+        || roster.getVoters().stream()
+            .filter(roster::isEligible)
+            .allMatch(it -> hosts.contains(it.host()))) {
       return nodeIds;
     }
     Set<Long> allIds = new LinkedHashSet<>(nodeIds);
-    roster.getVoters().stream().filter(it -> hosts.contains(it.host())).forEach(it -> allIds.add(it.id()));
+    roster.getVoters().stream()
+        .filter(it -> hosts.contains(it.host()))
+        .forEach(it -> allIds.add(it.id()));
     return allIds;
   }
 

@@ -1,6 +1,5 @@
 package org.baton.core.node.stream;
 
-import org.baton.core.state.GroupSettings;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -20,6 +19,7 @@ import org.baton.core.slot.SlotEvent;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.Durability;
 import org.baton.core.state.Features;
+import org.baton.core.state.GroupSettings;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.ShutdownPhase;
@@ -61,7 +61,8 @@ final class StreamEncoder {
       Optional<Durability> durability,
       Map<Long, Long> senderSequences,
       ShutdownPhase shutdown,
-      Optional<Features> features, Optional<GroupSettings> settings) {
+      Optional<Features> features,
+      Optional<GroupSettings> settings) {
     StreamRecord.NextState applyTo(GroupState previous) {
       GroupState state =
           new GroupState(
@@ -69,7 +70,8 @@ final class StreamEncoder {
               deployment.orElse(previous.deployment()),
               durability.or(previous::durability),
               shutdown,
-              features.orElse(previous.features()), settings.orElse(previous.settings()));
+              features.orElse(previous.features()),
+              settings.orElse(previous.settings()));
       return new StreamRecord.NextState(state, senderSequences);
     }
   }
@@ -161,7 +163,8 @@ final class StreamEncoder {
         findChange(next.state(), GroupState::durability).flatMap(durability -> durability),
         next.senderSequences(),
         next.state().shutdown(),
-        findChange(next.state(), GroupState::features), findChange(next.state(), GroupState::settings));
+        findChange(next.state(), GroupState::features),
+        findChange(next.state(), GroupState::settings));
   }
 
   private <T> Optional<T> findChange(GroupState state, Function<GroupState, T> getPart) {

@@ -42,7 +42,7 @@ final class ArchivePolicy {
   private final Statuses statuses;
   private final Archives archives;
   private final ResponseTimes responses;
- private List<String> drainedHosts = List.of();
+  private List<String> drainedHosts = List.of();
 
   ArchivePolicy(ModuleContext context) {
     this.liveness = context.require(PeerLiveness.SERVICE);
@@ -116,7 +116,10 @@ final class ArchivePolicy {
         .filter(it -> avoidedIds.contains(it.id()))
         .toList()
         .forEach(candidates::addLast);
-    List<Peer> lastResorts = candidates.stream().filter(isLastResort.or(it -> drainedHosts.contains(it.host()))).toList();
+    List<Peer> lastResorts =
+        candidates.stream()
+            .filter(isLastResort.or(it -> drainedHosts.contains(it.host())))
+            .toList();
     lastResorts.forEach(candidates::remove);
     Set<String> hosts = new HashSet<>();
     Set<Peer> ranking = new LinkedHashSet<>();
@@ -127,7 +130,7 @@ final class ArchivePolicy {
     ranking.addAll(members);
     members.forEach(member -> hosts.add(member.host()));
     drainedHosts.forEach(hosts::remove);
- int size = durability.getArchiveSize(hosts.size());
+    int size = durability.getArchiveSize(hosts.size());
     return ranking.stream().limit(size).map(Peer::id).sorted().toList();
   }
 

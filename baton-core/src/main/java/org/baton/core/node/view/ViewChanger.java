@@ -87,7 +87,7 @@ final class ViewChanger {
 
   private Optional<Command> planCommand(Command.ChangeView required, GroupState state) {
     policy.setDrainedHosts(state.settings().drainedHosts());
- long revision = state.durability().map(Durability::getRevision).orElse(0L);
+    long revision = state.durability().map(Durability::getRevision).orElse(0L);
     if (state.getEpoch() != seenEpoch || revision != seenRevision) {
       seenEpoch = state.getEpoch();
       seenRevision = revision;
