@@ -1,0 +1,84 @@
+# Feature levels
+
+## The problem
+
+Releases 0.2.0 and 0.3.0 each needed a full stop, and `RollingUpgradeTest` ran the same code on both sides. Records could already
+gain fields, but that was not enough. An old member that relays a slot, or pools a command, encodes it again without the fields that
+it does not know. Two nodes could then execute different slots, and nothing would have shown it.
+
+The design follows Kafka's finalized level. The hard part is that the earlier build cannot be patched, so we listed what a later one would do to it.
+
+| The later build | What the earlier one needs |
+| --- | --- |
+| Joins | A handshake that skips appended fields, and a table of releases in the replicated state |
+| Finalizes | Nothing: no old member is left. But an old leader must keep the table |
+| Has used a data directory | The level in the member record, and a check before any file changes |
+| Restarts the group while an old directory has missed the level | The level in the restart's status, so that the old member ends before it promises |
+| Loses power between the archive's sync and the record's | A check of each replayed state |
+| Has another shared memory layout | Its release in the memory's id. Equal format numbers would let an old member take over a new node |
+| Gets an old command, or sends a new request | One admin version for good, and an error that names the member's release |
+| Runs a scenario with old members | A line protocol that defaults missing fields |
+
+## Where the level changes
+
+| Option | Verdict |
+| --- | --- |
+| At any slot | The leader has several slots in flight, so some would be proposed at one level and executed at the next. Each feature would have to handle that |
+| With a prepared and committed view | The record would be on a majority first. But it adds a phase to the least forgiving code, and the three checks above cover the same case |
+| **With an epoch, like the admission of a learner** | Chosen. Later slots of the epoch are void, module instances are replaced, the state is archived, and a racing admission names the old epoch. None of that needed code |
+
+The member record keeps the highest level that it has seen. If a power loss undoes the rise, the directory still refuses the old release.
+That is safe, and the operator had asked for it.
+
+## Gating
+
+We first meant to pass the level to every encoder. Channels have none, and most messages do not need one: an old reader skips a hint.
+Only three places decide what is replicated: the submission of a command, the proposal of a slot, and the state after a transition. Each now passes its
+value through `Codec.restrictToLevel`, which returns the same object unless the type has a part above the level. Release 0.4.0 has no such part, so it pays one comparison.
+
+`SwapHistory` trims by encoded size, so a new field would have changed replicated behaviour without any code asking for it. It measures at level 1.
+
+## The state hash
+
+A slot has the proposer's last executed slot and its hash there, in 6 bytes. A receiver compares one integer.
+With 400 members the state is 32 KB. Hashing took 93 to 185 µs after a change of the members, and 15 to 28 µs after any other, in a state without swaps or an archive
+(thread CPU time, four batches of 5,000, on a loaded AMD EPYC). We did not measure a whole group with and without it.
+Maps are sorted, because the order of `Map.of` differs between JVMs, which a simulation in one JVM would never show.
+
+| On another hash | Verdict |
+| --- | --- |
+| Terminate | A wrong leader would end every other node |
+| Refuse the vote | The next round adopts slots that were appended without a vote, so the wrong hash is decided anyway. Dropping them changes the consensus rules |
+| Wait until the slot is stable, or until another leader agrees | A wrong standby would take over, and confirm itself |
+| Ask the leader to count | Nobody counts once it has crashed, and the waiting nodes cannot execute a recovery |
+| **Stop executing, and ask all voters** | Chosen. It is outside the log, and costs n² small messages only when the leader is wrong |
+
+Two cases have no slot to compare. A node that wrongly stays in an epoch would execute its void slots, so the leader now puts no runs behind a command
+that may end the epoch. And it gets no slot of the next epoch, so a node that has verified nothing for a second after such a command asks the coordinators.
+`DivergenceTest` plants a wrong state, a wrong view and a missed view in the leader and in a standby. Only that node ends, and no invariant breaks.
+
+What remains:
+
+- The swap and role events of the diverging slot itself precede the next hash. Holding them would add a round to each step of a swap.
+- A wrong leader executes until the others' hashes arrive. With an archive it also waits for their syncs. Without one it can announce a wrong view.
+- The hash has the ordered index at the start of each epoch, but not the delivery filter. A difference there shows only at the next epoch, and in `ReleasedLevelTest`.
+
+The hash would find most planted bugs before the checker does, and so hide whether the checker can. `PlantedBugTest` disables it.
+
+## Guarding a released level
+
+Replaying seeds would fail on any change of timing. So `bin/record-level` stores the slots and run headers of simulated epochs, one for each set of command types,
+and the test executes them with the production `DeliveryModule`. Random runs had no `ReportFault`, `RecordLocalFailure` or `ReportMissedDeadline` in 45 seeds, so the recorder injects them.
+
+Mistakes on the way:
+
+- One of 145 recorded epochs did not match its own hashes. It had a takeover on a node that was a majority by itself. We inferred that the recorder had kept a slot of the deposed
+  delegate's abandoned turn. It now drops an epoch in which two executions of an index differ.
+- The first planted change was a constant, which the compiler had copied into the unpatched classes. The test failed, as it should.
+- The schema had missed the requests of `FileTransfer`, whose codec gets its class as an argument.
+- The scenario runner took a member that joins after a restart for one of generation 1, and so never saw a stable view.
+
+## Drain and the archive's size
+
+Both are policy on top of one replicated list. A drained node counts as one whose module has failed, and its members are the last candidates for an archive.
+Making the transition itself demote them would have frozen that rule into the level. The size cannot change to or from 1, because that value is also in the view records.
