@@ -60,3 +60,5 @@ other programs, but has to be written, and a new archive does not know the size.
   carries the durable point, with its generation: a notice from a later generation says nothing about this one's tail.
 
 Of the 20 cases of `DurabilityTest`, 17 failed before the change.
+
+The second option replaced the ordered reports later: see [one round](one-round.md).

@@ -1,7 +1,7 @@
 package org.baton.api;
 
 /**
- * The state of one archive member, according to its last ordered report.
+ * The state of one archive member, according to its last report.
  *
  * @param syncedIndex the last message that it has synced
  * @param safeToStop enough other archives are {@link State#SYNCED} for delivery to continue

@@ -9,6 +9,7 @@ import static org.baton.runtime.LocalGroup.sendMessages;
 import static org.baton.runtime.LocalGroup.waitForView;
 import static org.baton.runtime.LocalGroup.waitUntil;
 
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -177,6 +178,7 @@ class ArchiveTest extends GroupTestBase {
       sendAndAwaitAcceptance(member.getMember(), 100);
       messageCount += 100;
     }
+    awaitDurableMark(member, messageCount);
     crash(List.of(member));
 
     assertThat(readArchive(member, messageCount - 9, messageCount - 7))
@@ -250,6 +252,18 @@ class ArchiveTest extends GroupTestBase {
     Termination termination = member.termination.join();
     assertThat(termination.cause()).isEqualTo(Termination.Cause.FAILED);
     assertThat(termination.detail()).contains(detail);
+  }
+
+  /** The mark follows the acceptance, and a crash before it leaves the message unconfirmed. */
+  private void awaitDurableMark(RecordingApplication member, long index) throws Exception {
+    waitUntil(
+        () -> {
+          try {
+            return !readArchive(member, index, index).isEmpty();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   private List<RecordingApplication.Delivery> readArchive(
