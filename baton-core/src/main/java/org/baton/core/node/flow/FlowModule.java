@@ -14,6 +14,7 @@ import org.baton.core.service.GroupLog;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.service.NodeStream;
+import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.service.SyncedSlots;
@@ -51,6 +52,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private final Clock clock;
   private final GroupLog log;
   private final Lanes lanes;
+  private final PeerLiveness liveness;
   private final Archives archives;
   private final ReportExchange exchange;
   private final NodeStream stream;
@@ -82,6 +84,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     this.clock = context.require(Clock.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
+    this.liveness = context.require(PeerLiveness.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.exchange = new ReportExchange(context, this::onReportsReceived);
     this.stream = context.require(NodeStream.SERVICE);
@@ -241,7 +244,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private void submitCredit(List<FlowReport> own, List<FlowReport> received, long nowNanos) {
     own.forEach(report -> controller.recordReport(report, nowNanos));
     received.forEach(report -> controller.recordReport(report, nowNanos));
-    Credit next = controller.computeCredit(nowNanos);
+    Credit next = controller.computeCredit(liveness.getMinRoundTripNanos(), nowNanos);
     lateSenders.sendGrants(received, next);
     if (!own.isEmpty() || !received.isEmpty() || !next.equals(credit)) {
       log.submit(next);
