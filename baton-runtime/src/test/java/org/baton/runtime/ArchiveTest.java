@@ -9,8 +9,8 @@ import static org.baton.runtime.LocalGroup.sendMessages;
 import static org.baton.runtime.LocalGroup.waitForView;
 import static org.baton.runtime.LocalGroup.waitUntil;
 
-import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
