@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.baton.api.MemberStatus;
 import org.baton.api.PendingRestart;
 import org.baton.api.SwapRecord;
@@ -18,6 +20,8 @@ import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.transfer.JarLibrary;
 import org.baton.core.platform.Release;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Setting;
 import org.baton.core.text.PlainText;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.loader.JarModuleLoader;
@@ -77,7 +81,18 @@ public final class AdminServer implements Consumer<AdminConnection> {
         case AdminMessage.Send(byte[] payload) -> sendMessage(payload, connection);
         case AdminMessage.Tail() -> streamMessages(connection);
         case AdminMessage.Evict request -> requestEviction(request, connection);
-        case AdminMessage.RaiseLevel(int level) -> raiseLevel(level, connection);
+        case AdminMessage.RaiseLevel(int level) ->
+            repeatRequest(
+                    state -> state.getLevel() >= level,
+                    requester -> member.requestLevel(level, requester),
+                    connection)
+                .orElseGet(() -> new AdminMessage.LevelRaised(member.getUpgradeStatus()));
+        case AdminMessage.ChangeSetting(Setting setting) ->
+            repeatRequest(
+                    setting::isInForce,
+                    requester -> member.requestSetting(setting, requester),
+                    connection)
+                .orElseGet(AdminMessage.SettingChanged::new);
         case AdminMessage.ShutDown() -> {
           LOGGER.warn("The shutdown of the group is requested by {}", getOperator(connection));
           yield awaitReply(member.shutDownGroup(), AdminMessage.Stopped::new, connection);
@@ -171,27 +186,31 @@ public final class AdminServer implements Consumer<AdminConnection> {
         connection);
   }
 
-  private AdminMessage raiseLevel(int level, AdminConnection connection)
+  /** Returns empty once the durable state {@code hasEffect}, and otherwise the failure. */
+  private Optional<AdminMessage> repeatRequest(
+      Predicate<GroupState> hasEffect,
+      Function<String, CompletableFuture<Optional<String>>> request,
+      AdminConnection connection)
       throws IOException, InterruptedException {
-    while (member.getUpgradeStatus().level() < level) {
+    while (member.findDurableState().filter(hasEffect).isEmpty()) {
       if (!member.getStatus().hasMajority()) {
-        return NO_MAJORITY;
+        return Optional.of(NO_MAJORITY);
       }
       AdminMessage reply =
           awaitReply(
-              member.requestLevel(level, getOperator(connection)),
+              request.apply(getOperator(connection)),
               refusal ->
                   refusal
                       .<AdminMessage>map(AdminMessage.Refused::new)
                       .orElseGet(AdminMessage.Heartbeat::new),
               connection);
       if (!(reply instanceof AdminMessage.Heartbeat)) {
-        return reply;
+        return Optional.of(reply);
       }
       reply.sendTo(connection);
       Thread.sleep(PROGRESS_INTERVAL_MILLIS);
     }
-    return new AdminMessage.LevelRaised(member.getUpgradeStatus());
+    return Optional.empty();
   }
 
   private static String getOperator(AdminConnection connection) {
