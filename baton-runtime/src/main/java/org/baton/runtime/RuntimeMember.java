@@ -39,7 +39,8 @@ import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.send.PipelinedSender;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
-import org.baton.core.state.UpgradeStatus;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Setting;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.admin.AdminServer;
 import org.baton.runtime.disk.FileDisk;
@@ -277,8 +278,13 @@ final class RuntimeMember implements ManagedMember {
   }
 
   @Override
-  public UpgradeStatus getUpgradeStatus() {
-    return member.getUpgradeStatus();
+  public Optional<GroupState> findDurableState() {
+    return member.findDurableState();
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> requestSetting(Setting setting, String requester) {
+    return member.requestSetting(setting, requester);
   }
 
   @Override

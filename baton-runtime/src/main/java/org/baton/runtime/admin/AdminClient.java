@@ -31,6 +31,7 @@ import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.core.member.diagnostics.MessageTap;
+import org.baton.core.state.Setting;
 import org.baton.core.state.UpgradeStatus;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
@@ -273,6 +274,13 @@ public final class AdminClient {
       throws RefusedException, UnavailableException {
     return askAnyMember(new AdminMessage.RaiseLevel(level), AdminMessage.LevelRaised.class, timeout)
         .status();
+  }
+
+  /** Like {@link #raiseLevel}. */
+  public void changeSetting(Setting setting, Duration timeout)
+      throws RefusedException, UnavailableException {
+    askAnyMember(
+        new AdminMessage.ChangeSetting(setting), AdminMessage.SettingChanged.class, timeout);
   }
 
   private <T> T askAnyMember(AdminMessage request, Class<T> replyType, Duration timeout)

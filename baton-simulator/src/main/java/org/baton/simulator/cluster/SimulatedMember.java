@@ -35,6 +35,8 @@ import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.DurableView;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Setting;
 import org.baton.core.state.UpgradeStatus;
 import org.baton.core.storage.record.MemberRecord;
 import org.baton.simulator.platform.SimulatedProcess;
@@ -166,6 +168,14 @@ public final class SimulatedMember {
   /** Acts as an operator, once. Returns the reason for a refusal. */
   public CompletableFuture<Optional<String>> requestLevel(int level) {
     return member.requestLevel(level, "operator");
+  }
+
+  public CompletableFuture<Optional<String>> requestSetting(Setting setting) {
+    return member.requestSetting(setting, "operator");
+  }
+
+  public Optional<GroupState> findDurableState() {
+    return member.findDurableState();
   }
 
   public CompletableFuture<Long> shutDownGroup() {
