@@ -10,7 +10,7 @@ package org.baton.core.timing;
 public record EvictionTiming(long minRoundTripNanos) {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
 
-  /** The last answer, the commit, the epoch's first slot, its sync reports and their slot. */
+  /** The last answer, the commit, the epoch's first slot, its sync reports, and their repair. */
   private static final int COMMIT_ROUND_TRIPS = 5;
 
   /** The slot that prepares the view, and the reports that it is recorded. */
