@@ -72,6 +72,27 @@ Larger groups still balance: most of their nodes are no writers and need the hop
 
 At 700,000 messages/s with 8 members on 16 CPUs, spreading cost the workers 3.38 cores instead of 3.07, because the writer decompresses what the sender compressed. The p50 was 14.2 against 11.9 ms (two samples each).
 
+## Sockets and TLS stay on the protocol thread
+
+The plan was a further thread for the bulk connections. It was not built, so its effect is an estimate from these profiles of the protocol threads, with the workers in place:
+
+| Load | Thread, cores | `send` | Encryption | `recv` | Decryption | Sum, control frames included |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300,000 messages/s, 4 hosts | 0.75 | 9% | 3% | 4% | 4% | 0.16 cores |
+| 750,000, 4 hosts | 0.67 | 10% | 5% | 4% | 6% | 0.17 cores |
+| 990,000, 3 hosts | 0.78 | 9% | 5% | 4% | 7% | 0.19 cores |
+
+A block would cross two more threads at each hop, because the protocol thread must log it before it is sent, and the multicast module routes it. A woken worker waited 50 to 90 µs for its CPU on the idle machine,
+and wake-ups took milliseconds on 40 virtual machines. At 300,000 messages/s, the thread would take less than 0.16 ms of each millisecond out of a vote's way, in pieces of tens of microseconds.
+Control frames already have their own connection, and are written and dispatched first. The thread would pay for incompressible traffic of several hundred MB/s, where [one thread's TLS](transport-buffers.md#tls) is the limit.
+
+## The highest rate
+
+With 40 members, 800,000 messages/s were not sustained at first, although a quarter of the CPUs was idle. A profile of an overload of six members showed a fifth of the protocol threads' time in zstd again.
+We guessed that the log was short, which turns the workers off. Counters showed that it never was. The cause was the **renewal** of old blocks, which decompresses them again:
+blocks stay in the log until they are stable, and from about 850,000 messages/s that span exceeded half of the log. Each delegate then renewed 100 to 200 MB in a second, and its other work fell by a quarter.
+A renewal is for a block that waits, so it now starts only when the oldest block has stayed the same for two ticks, or the log is short.
+
 ## What did not help
 
 - **Other zstd parameters.** zstd is over three quarters of the workers' time. A minimum match of 6 or 7 bytes and hash tables from 2^6 to 2^11 entries changed its speed by less than the machine's noise,
