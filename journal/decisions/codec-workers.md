@@ -92,6 +92,7 @@ With 40 members, 800,000 messages/s were not sustained at first, although a quar
 We guessed that the log was short, which turns the workers off. Counters showed that it never was. The cause was the **renewal** of old blocks, which decompresses them again:
 blocks stay in the log until they are stable, and from about 850,000 messages/s that span exceeded half of the log. Each delegate then renewed 100 to 200 MB in a second, and its other work fell by a quarter.
 A renewal is for a block that waits, so it now starts only when the oldest block has stayed the same for two ticks, or the log is short.
+The simulator did not reproduce this: a lane that lags there becomes a leaf, and stops writing. No test covers the new condition.
 
 ## What did not help
 
