@@ -71,8 +71,10 @@ The aim of four was not met. The third row tests other things than a node's life
 or a member before any node exists. Moving `TransitTracker`'s ping into the table would give nodes that are not probed periodically a silence,
 which one lost frame would make permanent.
 
-## What remains
+## A host that keeps stopping
 
 A model-run test stopped both members of a host for 0.8 s at a time, with about 50 ms in between, on saturated CPUs and a cold JVM. In 1 of 12 tries, a takeover
 spanned a stop, and the host was evicted after 2 s of silence. Fifty punctual milliseconds look like a healthy host, so the timeout stretches too little there.
-No fix was tried, and no test in the repository shows it.
+A collection of 40 ms after a stop was enough for a takeover, whose cold start then needs more intervals than the collection would have.
+After two stops of over 500 ms in quick succession, a follower now deposes a living delegate only after 2 s. `hostThatKeepsStoppingKeepsItsDelegateDuringACollection` fails without that. It was not repeated on real processes.
+A delegate that misses two whole intervals is still silent for over 2 s, and its host is evicted. Only a longer eviction timeout could change that, and it would take the time that a failover has.

@@ -101,3 +101,47 @@ removal on saturated links is marginal, and its mechanism is not yet understood.
 A leader whose link is capped below the load is replaced only after about 470 ms, which gives a quiet sender a p99 of 270 ms
 against 200. That case of `SlowHostTest` is disabled until it is fixed. `LeaderProbe` counts only whole timeouts as lateness;
 counting the remainder too gave 230 ms, and was not kept.
+
+## A target delay that cannot confirm itself
+
+**Problem.** On 40 noisy machines, 300,000 messages/s collapsed to 107,000 with half of the cores idle ([the run](time-on-40-machines.md)). The window is the rate times the target delay, so it shrinks for ever
+if the cycle of a credit is longer. The leader measured latency only while the window had space, so a target delay of 187 ms beside a cycle of 190 was never corrected. In the simulator the reverse held too: once raised, it never fell during an overload.
+
+All figures are single runs of `FlowControlTest`'s scripts, unless stated.
+
+| Option | Result |
+| --- | --- |
+| The senders' shortest time to acceptance, measured while the window is drained to a fifth | 1,450 of 4,000 messages in 2 s. The shortest time was one hop, 71 ms, and the real cycle 215. Every proxy omits some step of the loop |
+| Little's law at the leader, in a drain to a third, times two | 3,664. The window grew by only 1.3 per cycle, and the floor grew during each drain, which sent a burst after it: a quiet sender waited 341 ms |
+| The same with a fifth, times three | With a long cycle, a drain took eight cycles at a fifth of the rate: the probe was worst exactly when the window was the limit. 5,678 of 12,000 from a cold start |
+| Halve the window, and extrapolate the cycle without a queue; three times that | It settled at the knee, where noise costs most: 3,411 of 12,000 |
+| **The same with six times, and at most three times the halved window's cycle** | Every script passes. A cold start with blocks that take 120 ms a hop carries its load after about 5 s |
+
+The members no longer time their runs, and the estimates of the sync time and of the order module's latency are gone.
+
+On 40 machines, the steady load was then carried in full. That set was quieter (3% steal time against 18%), so the run does not show that the collapse is cured there.
+
+| Wrong guess | What happened |
+| --- | --- |
+| One probe that loses most of its rate is proof | On 16 saturated cores a swap fell into one, and the target delay went from 140 to 480 ms. A rise now takes two probes, unless the whole window's cycle was already too long |
+| Measurement makes the bound of ten round trips needless | At 600 ms, the reports' own delay looked like slow applications, and the floor fell to 256 bytes. A probe says nothing about a window below one message, so it stayed there. The bound is back |
+| The window may take two thirds of the log, because the undurable part has its own limit | In the market open on 40 machines it grew to 169 MB, and gained nothing: the best seconds had 77 MB. Members on 11 hosts were overrun. The cap is a third; it had been a sixth, which carried only 270,000/s at a cycle of 240 ms |
+
+**Cost.** With saturated links in the cost model, two seeds of a burst delivered 65,000 to 68,000 messages/s instead of 72,000 to 76,000, with a quiet p99 of 140 and 170 ms instead of 160 and 250.
+We think that the old target delay was longer there, and did not check it.
+
+### Controls that were deleted on trial, and stay
+
+| Control | Without it |
+| --- | --- |
+| `ReleasePacer` | A takeover in an overload, three seeds: goodput 63, 68 and 76% instead of 82, 84 and 78, and a quiet p99 of 210 to 390 ms instead of 160 to 180 |
+| `OrderingSuspension` | Two of four seeds of `removesASilentCrashWithin5SecondsWhileBlocksAreSlow` fail, although a view now needs fewer slots |
+| `BudgetExemption` | Two of six seeds of `SoleHolderRepairTest` fail |
+
+`LateSenders`, `LeavingNodes`, `LagPolicy`, `CallbackWaits` and `PipelinedSender` were not tried. Nothing in the new window takes over their jobs.
+
+### What stands in the way
+
+**The history competes with the live traffic.** In that market open, five or six archives sent 100 to 210 MB/s each from the burst's fourth second on, and the group's rate fell from 86 to between 50 and 67 MB/s.
+A source's budget is half of its time, which on a warm cache exceeds its link. A lower budget while senders are throttled was rejected on paper: if over a third of the members read gaps, the pace follows them, and the throttling would sustain itself.
+The source would need the leader's knowledge of whom the pace follows.

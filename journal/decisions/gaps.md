@@ -91,3 +91,6 @@ the shared log; its effect on the rate beside a starved host is not measured. A 
 
 What is left needs the crash of every node that ever received a message, before a node that skipped it has read it. No design without a disk keeps that message. The laggards then terminate, and
 `groupOfLaggardsWhoseGapsAreLostEnds` now makes their nodes skip in order to reach that. Seed 5104127 shows the milder case, H80: the holders of a gap were a minority, and two running members were evicted.
+
+**A starved host read its gap at 120,000 messages/s** on 40 machines, with idle cores. Reading ahead required a download below 100 ms, so there each batch was downloaded, decompressed and consumed in turn. The limit is now the 500 ms
+at which the batch shrinks. That cause is read from the code, and the gain is not measured. Downloads are still serial, because only a reply names the start of the next batch.

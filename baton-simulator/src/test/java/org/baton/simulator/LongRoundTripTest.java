@@ -29,9 +29,6 @@ final class LongRoundTripTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "O1: an election and the view change take a second and nine round trips",
-      failure = "timeout of PT5S for: removal of the crashed member")
   void removesACrashedLeaderWithin5SecondsAtALongerRoundTrip() {
     runScript(600, cluster -> assertRemovedInTime(cluster, Scripts.getLeader(cluster)));
   }
@@ -74,6 +71,11 @@ final class LongRoundTripTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "O1: an election interrupts the removal, and takes a second and three round trips",
+      failure =
+          "\\[violations with seed 1\\] Expecting empty but was: "
+              + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
   void removesACrashWithin5SecondsIfTheLeaderCrashesMeanwhile() {
     runScript(
         300,

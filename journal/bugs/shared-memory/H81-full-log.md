@@ -1,0 +1,24 @@
+# Full logs stalled the group, and failed delegates
+
+**Found by** `simulate --gaps`: seeds 68, 117 and 130. A line per node and half second, with the log's start, end, free and pinned bytes and its blocks by kind, showed four causes.
+
+| Seed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| 68 | Runs that waited for a predecessor counted against the leader's limit only beyond a constant 2 MiB. They took 660 KB of each 1.4 MB log, and the next slot of 500 KB fitted nowhere, round after round | They all count, and each limited slot without blocks drops them | The seed. Five scripts filled the logs with such runs, but the repeated predecessors always got through |
+| 68 | The other records of that stall then filled the log. It is freed from its start, and the blocks there were copied only once it was short, when the copies no longer fitted. Members pin undurable blocks, so their copies free nothing | All blocks are copied in one pass once half of the log follows the oldest | `logWithAThirdOfUndurableBlocksOutlastsHungDisks`, at the proportions of a real log |
+| 130 | Two stopped members pinned half of a log, which could then not hold the next decided slot. The other nodes still had that slot, so none offered a snapshot. The majority needed that node | A node that has all blocks of a decided slot, and no space at two successive queries, demands a snapshot | `nodeWhoseLogCannotHoldADecidedSlotSkipsItAndCompletesAMajority` |
+| 117 | No stall. The window was capped at a sixth of the log, which made an overload of that run's load. One sender had queued 2.2 MB in a partition, and its fair share took 30 s for that | The cap is a third | The seed |
+
+Both scripts fail without their fixes.
+
+**Failed attempts** at the second cause, each found by its script:
+
+- Copying only the oldest blocks. The garbage lies after all of them, and each partial step made the unordered blocks old again, whose copies were five times the garbage that had caused them.
+- Copying until the log is full. The records of the slots before the next block then had no space for their copies.
+- Copying one block per tick when space is scarce. The garbage grew faster.
+- The first trigger also fired in normal operation from about 850,000 messages/s, where the unstable slots alone exceed half of the log. It now needs an oldest block that stays.
+
+**What remains.** Slots that are neither durable nor stable are needed, and the leader orders about 35 a second in a stall. With hung disks and a dead host they fill a real log in hours. A block of several chunks
+may find no consecutive ones sooner. Freeing single chunks would end both the copies and the second limit, but readers find records through an unbroken chain of segments.
+
+Archive seed 5100163 of commit 8de5514c was not examined.
