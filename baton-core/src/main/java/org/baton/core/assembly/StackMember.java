@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.baton.api.Application;
 import org.baton.api.Departure;
@@ -43,7 +44,7 @@ import org.baton.core.stack.HandlerGuard;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Removal;
-import org.baton.core.state.UpgradeStatus;
+import org.baton.core.state.Setting;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 
@@ -298,33 +299,41 @@ public final class StackMember implements ManagedMember {
   }
 
   @Override
-  public UpgradeStatus getUpgradeStatus() {
-    return driver.getStatusPublisher().getUpgradeStatus();
+  public Optional<GroupState> findDurableState() {
+    return driver.getStatusPublisher().findDurableState();
   }
 
   @Override
   public CompletableFuture<Optional<String>> requestLevel(int level, String requester) {
-    return driver
-        .getPendingCalls()
-        .submitCall(result -> result.accept(submitLevel(level, requester)));
+    return submitUnlessRefused(
+        state -> state.getLevel() >= level ? Optional.empty() : state.findLevelRefusal(level),
+        state -> new Command.RaiseLevel(state.getEpoch(), level, requester));
   }
 
-  private Optional<String> submitLevel(int level, String requester) {
-    GroupState state = driver.getStatusPublisher().findExecutedState().orElse(null);
-    if (state == null) {
-      return Optional.of(self + " has not joined a group");
-    }
-    if (state.getLevel() >= level) {
-      return Optional.empty();
-    }
-    Optional<String> refusal = state.findLevelRefusal(level);
-    if (refusal.isEmpty()) {
-      modules
-          .node()
-          .submit(
-              new NodeRequest.Submit(new Command.RaiseLevel(state.getEpoch(), level, requester)));
-    }
-    return refusal;
+  @Override
+  public CompletableFuture<Optional<String>> requestSetting(Setting setting, String requester) {
+    return submitUnlessRefused(
+        state -> setting.isInForce(state) ? Optional.empty() : state.findSettingRefusal(setting),
+        state -> new Command.ChangeSetting(state.settings().revision(), setting, requester));
+  }
+
+  private CompletableFuture<Optional<String>> submitUnlessRefused(
+      Function<GroupState, Optional<String>> findRefusal,
+      Function<GroupState, Command> createCommand) {
+    return driver
+        .getPendingCalls()
+        .submitCall(
+            result -> {
+              GroupState state = driver.getStatusPublisher().findExecutedState().orElse(null);
+              Optional<String> refusal =
+                  state == null
+                      ? Optional.of(self + " has not joined a group")
+                      : findRefusal.apply(state);
+              if (state != null && refusal.isEmpty()) {
+                modules.node().submit(new NodeRequest.Submit(createCommand.apply(state)));
+              }
+              result.accept(refusal);
+            });
   }
 
   @Override
