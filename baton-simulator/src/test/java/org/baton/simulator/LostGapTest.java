@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.baton.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.listOthers;
 import static org.baton.simulator.Scripts.awaitCondition;
@@ -69,6 +70,31 @@ final class LostGapTest {
   void laggardsOfAGroupWithAnArchiveWaitForTheOtherDirectories() {
     assertLaggardsDeliverEverything(
         MEMORY_ONLY.withArchive(new ClusterSettings.Archive(3, 64 << 20)), _ -> {});
+  }
+
+  @Test
+  @KnownIssue(
+      value = "H80: members with a gap are evicted when the archives are gone",
+      failure = "\\[evicted laggards\\] Expecting empty but was: .*")
+  void membersWithAGapOutliveTheLossOfAMinority() {
+    List<SimulatedMember> evicted = new ArrayList<>();
+    ClusterSettings settings =
+        ClusterSettings.of(9)
+            .withBuffers(2 << 20, 256 << 20)
+            .withArchive(new ClusterSettings.Archive(3, 64 << 20));
+    new Simulation(1, settings, null)
+        .run(
+            cluster -> {
+              List<SimulatedMember> laggards = createBacklogs(cluster);
+              cluster.getMembers().stream()
+                  .filter(SimulatedMember::isArchiveMember)
+                  .toList()
+                  .forEach(it -> cluster.getFaults().crash(it, true));
+              cluster.runFor(Duration.ofSeconds(40));
+              laggards.stream().filter(it -> !it.isRunning()).forEach(evicted::add);
+            });
+
+    assertThat(evicted).as("evicted laggards").isEmpty();
   }
 
   private static void assertLaggardsDeliverEverything(

@@ -18,7 +18,6 @@ import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.schedule.Profile;
 import org.baton.simulator.schedule.RandomRun;
 import org.baton.simulator.schedule.RunSettings;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,16 +60,6 @@ final class SeedTest {
   })
   void furtherSampleSeedPasses(long seed, boolean hasArchive) {
     assertSeedPasses(seed, 0, hasArchive);
-  }
-
-  @Test
-  @KnownIssue(
-      value = "H80: members that have skipped are evicted when the keepers of their gap are gone",
-      failure =
-          "Expecting empty but was: \\[(crash_removal_within_5_s: [^,]* without it: never, )+"
-              + "(no_false_eviction: [^,]*, [^,]*, [^,]*EVICTED, [^\\]]* retains [^\\]]*\\]{3}(, )?)+\\]")
-  void membersWithAGapOutliveTheLossOfAMinority() {
-    assertThat(RandomRun.run(5_104_127, 0, null).violations()).isEmpty();
   }
 
   @Test
