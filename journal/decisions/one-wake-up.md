@@ -80,13 +80,15 @@ The next rows are single runs on the busy machine, in which every second followe
 | C2 for the follower's packages after 4,096 calls, instead of 65,536 | 147, 101 | As a lower threshold for [all code](member-jvm.md) |
 | Transparent huge pages for the heap and the code | 226, 236 | No |
 
-Arrays instead of a tree for the log's segments, and skipping other members' traces, removed 3 to 4% of the profile's samples. They were not timed.
+Arrays instead of a tree for the log's segments, and a record type that lets a follower skip other members' traces, addressed 3 to 4% of the delivery
+thread's samples. Reading the log was still 29% of them afterwards, so their 75 lines were removed again. The change of the acknowledgements was not timed by itself.
 
 ## What stands in the way
 
 - **Cold caches.** The wrong guess was that the kernel, monitors or allocation made a wake-up expensive. The futex call is 6 to 11% of the delivery thread, entering monitors 2%, and
   allocating under 3%. Reading the log is 27 to 29%, spread over a hundred methods, and one call of `Runtime.maxMemory` took about 2 µs. The callbacks are 40%.
-- **A slot still allocates:** its records' buffers, its `ExecutedSlot` and its run.
+- **A slot still allocates:** its records' buffers, its `ExecutedSlot` and its run. A sampled run in C1 code showed about 2 KB for each wake-up of the
+  delivery thread. At 1,000 wake-ups a second that would be one young collection in 20 s, so nothing is pooled.
 - **A sleeping delegate is woken through its node thread,** because `epoll` cannot wait for a futex. A FIFO beside the node's file would save that hop, which only the first
   message after an empty batch takes. In an idle group, a run of that thread took 0.1 ms of a latency of 8, so the FIFO was not built.
 - **Idle members.** In a new group of nine, a follower took 1.6% of a core without its compiler. Half of those were standbys, which look at their delegate every 10 ms.

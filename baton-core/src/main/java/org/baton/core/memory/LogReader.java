@@ -23,14 +23,14 @@ public final class LogReader extends LogView {
   public boolean refresh(long maxEnd) {
     synchronized (memory) {
       Head head = memory.readHead();
-      if (!isOpen() || head.state().start() > getEnd() || !loadSegments(head)) {
+      if (!isOpen() || head.state().start() > getEnd() || !loadSegments(head, this::isRetained)) {
         return false;
       }
       long end = findSegmentBoundary(maxEnd);
       if (end > getEnd()) {
         // A writer publishes a start before it reads the pins, so one of the two sees the other.
         pin.setEnd(end);
-        if (!isIntact()) {
+        if (!isRetained()) {
           pin.setEnd(getEnd());
           return false;
         }
@@ -63,8 +63,7 @@ public final class LogReader extends LogView {
     advanceStart(position);
   }
 
-  @Override
-  boolean isIntact() {
+  private boolean isRetained() {
     return memory.getState().start() <= getEnd();
   }
 }

@@ -1,5 +1,10 @@
 package org.baton.core.memory;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 
@@ -19,7 +24,8 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
   final NodeRegion region;
   final Pin pin;
 
-  private final SegmentTable segments = new SegmentTable();
+  /** Maps the position of each segment's first record to the segment's address. */
+  private final TreeMap<Long, Long> segments = new TreeMap<>();
 
   private volatile long start;
   private long end;
@@ -101,15 +107,15 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
 
   /**
    * Finds the segments up to the end of {@code head}, from the last one backwards. It stops and
-   * returns false once {@link #isIntact}, which follows each read of a segment, is false.
+   * returns false once {@code isIntact}, which follows each read of a segment, is false.
    */
-  final boolean loadSegments(Head head) {
+  final boolean loadSegments(Head head, BooleanSupplier isIntact) {
     long address = head.lastSegmentAddress();
     for (long position = head.state().end(); position > loadedEnd; ) {
       position = region.readHeader(address);
       long previousAddress = region.readBody(address, Long.BYTES).getLong(0);
       VarHandle.acquireFence();
-      if (!isIntact()) {
+      if (!isIntact.getAsBoolean()) {
         return false;
       }
       addSegment(position, address);
@@ -119,16 +125,18 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
     return true;
   }
 
-  /** Tells whether the log still has the records after this view. */
-  abstract boolean isIntact();
-
   /** Returns the first start of a segment from {@code position} on, or the end of the last one. */
   final long findSegmentBoundary(long position) {
-    return segments.getPosition(segments.findFloorIndex(position - 1) + 1, loadedEnd);
+    return requireNonNullElse(segments.ceilingKey(position), loadedEnd);
   }
 
   final void addSegment(long position, long address) {
-    segments.addSegment(position, address, start);
+    if (segments.put(position, address) == null) {
+      Long firstNeeded = segments.floorKey(start);
+      if (firstNeeded != null) {
+        segments.headMap(firstNeeded).clear();
+      }
+    }
   }
 
   final void setEnd(long position) {
@@ -141,10 +149,11 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
           "position " + position + " is outside the pinned range from " + start + " to " + end);
     }
     if (position < cachedStart || position >= cachedEnd) {
-      int index = segments.findFloorIndex(position);
-      cachedStart = segments.getPosition(index, end);
-      cachedEnd = segments.getPosition(index + 1, end);
-      cachedOffset = segments.getAddress(index) + SEGMENT_HEADER_BYTES - cachedStart;
+      Map.Entry<Long, Long> segment = requireNonNull(segments.floorEntry(position));
+      Long nextStart = segments.higherKey(position);
+      cachedStart = segment.getKey();
+      cachedEnd = nextStart == null ? end : nextStart;
+      cachedOffset = segment.getValue() + SEGMENT_HEADER_BYTES - cachedStart;
     }
     return position + cachedOffset;
   }

@@ -58,7 +58,7 @@ public final class LogWriter extends LogView {
     nextCheckpoint = head.state().checkpoint();
     segmentAddress = head.lastSegmentAddress();
     nextFloor = head.state().floor();
-    loadSegments(head);
+    loadSegments(head, () -> true);
     setEnd(head.state().end());
   }
 
@@ -297,11 +297,6 @@ public final class LogWriter extends LogView {
     return first == ChunkAllocator.NO_CHUNK
         ? NO_ADDRESS
         : Layout.getChunkAddress(first, chunkBytes);
-  }
-
-  @Override
-  boolean isIntact() {
-    return true;
   }
 
   private long getLogStart() {

@@ -304,7 +304,7 @@ public final class Follower {
         if (type == RecordTypes.SKIPPED) {
           endOverrun();
         }
-        if (RecordTypes.isStream(type) && !isOverrun && !isForAnotherMember(type)) {
+        if (RecordTypes.isStream(type) && !isOverrun) {
           rawRecords.add(
               new RawRecord(
                   type,
@@ -337,12 +337,6 @@ public final class Follower {
       pins.releaseRecords(port.backlog().getReleasedSlot());
       reader.close();
     }
-  }
-
-  /** Tests the record at {@link #readPosition}. */
-  private boolean isForAnotherMember(int type) {
-    return type == RecordTypes.ADDRESSED_NOTICE
-        && reader.read(readPosition).getLong(0) != memory.getOwnSlot().getMemberId();
   }
 
   /** No record is queued, so nothing refers to the reader's view except the pinned slots. */
@@ -420,8 +414,6 @@ public final class Follower {
       case RecordTypes.DURABLE -> applyRecord(StreamDecoder.decodeDurable(body), publishedNanos);
       case RecordTypes.NOTICE, RecordTypes.SKIPPED ->
           applyRecord(StreamDecoder.decodeNotice(body), publishedNanos);
-      case RecordTypes.ADDRESSED_NOTICE ->
-          applyRecord(StreamDecoder.decodeNotice(body.position(Long.BYTES)), publishedNanos);
       default -> {
         var executed = decoder.decodeSlot(body, consumer.findState());
         pinSlot(executed.slot(), body, record.endPosition());

@@ -6,10 +6,6 @@ public final class RecordTypes {
   public static final int BLOCK = 1;
 
   // The stream. See StreamEncoder.
-
-  /** A notice after the id of the only member that reads it. */
-  public static final int ADDRESSED_NOTICE = 2;
-
   public static final int EXECUTED = 3;
   public static final int DURABLE = 4;
   public static final int NOTICE = 5;
@@ -40,6 +36,6 @@ public final class RecordTypes {
   private RecordTypes() {}
 
   public static boolean isStream(int type) {
-    return type >= ADDRESSED_NOTICE && type <= SKIPPED;
+    return type >= EXECUTED && type <= SKIPPED;
   }
 }

@@ -94,13 +94,6 @@ final class StreamEncoder {
         previousState = Optional.of(skipped.state());
         writer.append(RecordTypes.SKIPPED, NOTICE_CODEC.encode(skipped));
       }
-      case StreamRecord.Traced traced -> {
-        byte[] bytes = NOTICE_CODEC.encode(traced);
-        writer.append(
-            RecordTypes.ADDRESSED_NOTICE,
-            Long.BYTES + bytes.length,
-            body -> body.putLong(traced.trace().senderId()).put(bytes));
-      }
       case StreamRecord.Notice notice ->
           writer.append(RecordTypes.NOTICE, NOTICE_CODEC.encode(notice));
     }
