@@ -2,11 +2,12 @@ package org.baton.core.memory;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 
 /**
  * A pinned range of the node's log, whose records stay intact whatever other members do. One thread
