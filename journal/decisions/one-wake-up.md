@@ -85,6 +85,9 @@ thread's samples. Reading the log was still 29% of them afterwards, so their 75 
 
 ## What stands in the way
 
+- **The roofline is still a third of the cost.** A bare program that wakes every 1.1 ms and checksums the same messages took 4.5% of a core for each member, in one run on the busy
+  machine. The delivery thread, with the checker's recorder, took 14% in the runs above. The whole group's 1.5 CPU-s per million deliveries miss the goal of 0.6: the
+  delegates' protocol threads and workers alone take 0.55, and the load generator 0.27.
 - **Cold caches.** The wrong guess was that the kernel, monitors or allocation made a wake-up expensive. The futex call is 6 to 11% of the delivery thread, entering monitors 2%, and
   allocating under 3%. Reading the log is 27 to 29%, spread over a hundred methods, and one call of `Runtime.maxMemory` took about 2 µs. The callbacks are 40%.
 - **A slot still allocates:** its records' buffers, its `ExecutedSlot` and its run. A sampled run in C1 code showed about 2 KB for each wake-up of the
