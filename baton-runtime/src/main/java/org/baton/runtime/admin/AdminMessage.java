@@ -11,6 +11,7 @@ import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.core.member.diagnostics.MessageTap;
+import org.baton.core.state.Setting;
 import org.baton.core.state.UpgradeStatus;
 import org.baton.core.system.VersionedCodec;
 import org.baton.spi.codec.Codec;
@@ -87,6 +88,11 @@ sealed interface AdminMessage {
   record RaiseLevel(int level) implements AdminMessage {}
 
   record LevelRaised(UpgradeStatus status) implements AdminMessage {}
+
+  /** Answered by periodic {@link Heartbeat}, and by {@link SettingChanged} once that is durable. */
+  record ChangeSetting(Setting setting) implements AdminMessage {}
+
+  record SettingChanged() implements AdminMessage {}
 
   record Stopped(long lastIndex) implements AdminMessage {}
 
