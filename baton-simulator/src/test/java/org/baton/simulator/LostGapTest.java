@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.listOthers;
 import static org.baton.simulator.Scripts.awaitCondition;
@@ -17,6 +16,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /**
