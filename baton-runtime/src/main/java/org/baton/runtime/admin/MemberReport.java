@@ -6,6 +6,8 @@ import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
 import org.baton.core.assembly.ManagedMember;
 import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.state.GroupSettings;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.UpgradeStatus;
 
 /**
@@ -18,7 +20,8 @@ public record MemberReport(
     String version,
     MemberStatus status,
     Diagnostics diagnostics,
-    UpgradeStatus upgrade) {
+    UpgradeStatus upgrade,
+    GroupSettings settings) {
   /** See {@link ManagedMember#collectDiagnostics}. */
   public static CompletableFuture<MemberReport> collectFrom(
       ManagedMember member, Diagnostics.Coverage coverage) {
@@ -31,6 +34,10 @@ public record MemberReport(
                     Baton.getVersion(),
                     member.getStatus(),
                     it,
-                    member.getUpgradeStatus()));
+                    member.getUpgradeStatus(),
+                    member
+                        .findDurableState()
+                        .map(GroupState::settings)
+                        .orElse(GroupSettings.NONE)));
   }
 }

@@ -12,6 +12,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.baton.core.memory.NodeRegion;
@@ -40,6 +41,8 @@ final class MappedRegion implements NodeRegion {
   private final ByteBuffer words;
   private final Mapping readableData;
   private final Mapping writableData;
+
+  private final AtomicBoolean isPrefaulted = new AtomicBoolean();
 
   private int ownSlotIndex;
 
@@ -131,6 +134,9 @@ final class MappedRegion implements NodeRegion {
   /** A first write to a page costs three to six times as much as a later one. */
   @Override
   public void prefault(long address, long byteCount) {
+    if (byteCount == 0 || isPrefaulted.getAndSet(true)) {
+      return;
+    }
     Thread.ofPlatform()
         .name("baton-prefault")
         .daemon()
