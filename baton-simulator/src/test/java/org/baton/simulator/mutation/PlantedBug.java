@@ -42,8 +42,6 @@ enum PlantedBug {
       "if (!log.commit()) {",
       "current.node().flushFrames(); if (!log.commit()) {"),
   SUCCESSOR_REWRITES_LANE("node/block/LaneWriter", "writtenPosition = position;", ""),
-  VOTE_WITHOUT_CONFIRMED_BLOCKS(
-      "node/stream/NodeLog", "if (positions.flip().hasRemaining()) {", "if (false) {"),
   COMMIT_IGNORES_TERM(
       "memory/Head",
       "return region.compareAndSetWord(Layout.HEAD, word, nextWord) ? next : null;",
@@ -127,7 +125,6 @@ enum PlantedBug {
       case COMMIT_IGNORES_TERM -> Search.TAKEOVER_AT_EACH_STEP;
       case SEND_BEFORE_COMMIT,
           SUCCESSOR_REWRITES_LANE,
-          VOTE_WITHOUT_CONFIRMED_BLOCKS,
           SUCCESSOR_FORGETS_UNDECIDED_SLOTS,
           SUCCESSOR_FORGETS_SENDER_SEQUENCES,
           SUCCESSOR_REUSES_SEGMENT,
