@@ -8,7 +8,8 @@ import org.baton.spi.codec.Since;
 import org.junit.jupiter.api.Test;
 
 /** Plants changes in a released level. */
-@SuppressWarnings("SameNameButDifferent") // A variant's tag is a hash of its simple name.
+// The codec finds the variants by reflection, and tags them by their simple names.
+@SuppressWarnings({"SameNameButDifferent", "UnusedNestedClass"})
 class SchemaLevelTest {
   private interface Released {
     sealed interface Order {}
