@@ -55,3 +55,13 @@ Single runs of the scenario files, cut short, with the leader's credit logged ea
 - **Laggards still claim a share.** In `starved_open`, the queues of their senders filled the window in about a third of the samples, and the share fell from about 20 MB to 3.5.
   No healthy sender needed more there. One that sends a large part of the load, beside many backlogged laggards, would be throttled.
   Ignoring their demand is unsafe, because each could then use a whole share. A second share for late senders would fix it.
+
+## With the short path
+
+Single runs of reduced scenarios on 16 cores, which other work disturbed. No invariant was broken, and no running member was evicted.
+
+| Run | Result |
+| --- | --- |
+| `starved_shapes` with 18 members on six hosts, 100,000/s and shorter faults: two hosts at 5% during a swap; the leader at 60% and an archive at 15% during another; two successive leaders at 10% | The unaffected members' worst p99 in a fault was 116 ms, against 31 outside and a limit of 75. The longest gap was 167 ms, and the starved hosts caught up in 1.2 s. The leaders at 10% were replaced in 0.3 s, and the one at 60% in 2.2 s. Both swaps reached the starved members only after their faults |
+| The even split of `faults_at_peak` with 12 members and 150,000/s | Sends resumed after 3.6 s, against 2. A new send waits behind the 3.5 s of sends that were queued before the refusals began, and the first three seconds delivered 93,000, 220,000 and 281,000 |
+| `overload` with 24 members and 2,000,000/s, at the first version of the [new target delay](flow-control.md#a-target-delay-that-cannot-confirm-itself) | 380,000 to 640,000/s, and 179,000 in the second after the leading delegate's crash. The takeover took 42 ms, but the successor then answered 30 times slower than the median node, and lost the leadership after 0.8 s |

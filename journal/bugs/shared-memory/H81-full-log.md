@@ -22,3 +22,5 @@ Both scripts fail without their fixes.
 may find no consecutive ones sooner. Freeing single chunks would end both the copies and the second limit, but readers find records through an unbroken chain of segments.
 
 Archive seed 5100163 of commit 8de5514c was not examined.
+
+Afterwards, `--gaps` seeds 60 to 140 all passed. The other seeds keep their smallest log of 2 MiB: from 256 KiB, archive seed 104 still ended two members, one at a single record of 30 KB, which is a tenth of such a log.
