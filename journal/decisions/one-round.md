@@ -88,3 +88,8 @@ I suspected background work of a p99 of 63 to 71 ms at 150,000/s. One run on a b
 | New segment | 2.7 | 0.1% | 0 |
 
 The syncs' p99 was 3.2 ms, so none of these explains tens of milliseconds. That run's p99 was 24 ms. I did not find the cause of the earlier figure, and left the verification as it is.
+
+## Tests that depended on the old timing
+
+`CatchUpTest` got its gap partly from the slots of the reports, and now has smaller logs. The script for `SUCCESSOR_FORGETS_PROMISE` stopped finding that bug, because the faulty node now decided
+for itself and told the next leader. It now loses the former leader's votes.

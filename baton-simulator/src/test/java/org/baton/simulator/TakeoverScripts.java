@@ -3,6 +3,10 @@ package org.baton.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.baton.simulator.platform.Frame;
+import org.baton.spi.codec.Codec;
+import java.util.function.UnaryOperator;
+import java.util.Arrays;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +36,8 @@ import org.baton.spi.service.Clock;
 /** Scripts that both a test and the search for a planted bug run. */
 public final class TakeoverScripts {
   public static final String RESUMED_INSTANCE_CHECK = "resumed_instance";
+
+  private static final int ENVELOPE_BYTES = 14;
 
   private TakeoverScripts() {}
 
@@ -83,6 +89,12 @@ public final class TakeoverScripts {
     leader.send(new byte[8]);
     runUntilFrame(cluster, promiser, channelId -> channelId == ChannelIds.ELECTION);
     runUntilFrame(cluster, candidate, _ -> true);
+    // With these votes, the third node would decide for itself, and later tell the second.
+    network.setInterceptor(
+        frame ->
+            frame.source().equals(leader.getProcess()) && isVote(frame)
+                ? Scripts.dropFrame(frame)
+                : frame);
     faults.liftAll();
     faults.partition(List.of(candidate), false, phase);
     faults.pause(promiser, Duration.ofMillis(200));
@@ -94,8 +106,20 @@ public final class TakeoverScripts {
     }
     faults.liftAll();
     faults.partition(List.of(leader), false, phase.multipliedBy(2));
+    network.setInterceptor(UnaryOperator.identity());
     cluster.runFor(phase.multipliedBy(3));
     assertThat(cluster.sumCounter("takeovers")).isEqualTo(1);
+  }
+
+  private static boolean isVote(Frame frame) {
+    if (Scripts.getChannelId(frame) != ChannelIds.LOG) {
+      return false;
+    }
+    // The type is private to its package.
+    Class<?> messageType =
+        Class.forName(ChannelIds.class.getModule(), "org.baton.core.node.log.LogMessage");
+    byte[] message = Arrays.copyOfRange(frame.header(), ENVELOPE_BYTES, frame.header().length);
+    return Codec.of(messageType).decode(message).getClass().getSimpleName().equals("Votes");
   }
 
   /** Runs until a node's first delegate has sent a frame on a matching channel. */
