@@ -54,3 +54,29 @@ This set was much worse than the planned "a tenth lose half": the median machine
 **The last hosts were slower machines.** The hosts with the worst p99 of multicast, ordering, the vote, the sync and delivery (27 and 31) lost 35 and 29% of their time. In the open, host 27 lost 60%, read its gap at 120,000/s, and fell 35 s behind.
 
 We had expected the slow-host work to carry this run, because `starved_open` passed on one machine. There, the healthy hosts' path takes 30 ms, far below the window's floor of 140.
+
+## With one round, pipelined slots and the new window (ceab52be)
+
+Another set, and a quieter one: the median machine lost 2 to 5% to the hypervisor, and the worst 27 to 35% of a run. So the gain over the table above is not the code's alone. Compare each with its own limit.
+
+| | Steady, 300,000/s offered | With seven swaps | Market open | The limit, two runs |
+| --- | --- | --- | --- | --- |
+| Delivered | 299,700/s | 299,700/s | 360,000 to 530,000 of 650,000/s in the burst; the usual latency 13 s after it | The full 300,000/s |
+| Median host, p50 and p99 | 43 and 89 ms | 36 and 85 ms | 48 and 1,029 ms | 21 to 22, and 50 to 75 ms |
+| Worst unaffected member's p99 | 104 ms | 109 ms | 14.8 s | 85 ms |
+| Invariants, and evictions of running members | All held; none | All held; none | All held; none | |
+
+| Steady run, ms | p50: half of the hosts | 90% | The last | p99: half | 90% | The last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Queueing | 6.1 | 6.6 | 7.8 | 22 | 24 | 30 |
+| Multicast | 7.8 | 9.6 | 13.5 | 27 | 52 | 82 |
+| Ordering | 9.1 | 9.9 | 11.0 | 32 | 42 | 193 |
+| Vote | 7.1 | 7.7 | 8.2 | 23 | 39 | 52 |
+| Sync, of which the disk took 3.1 | 9.8 | 10.1 | 10.4 | 29 | 33 | 37 |
+| Delivery | 1.0 | 1.4 | 2.3 | 5 | 10 | 25 |
+| All | 43 | 47 | 55 | 89 | 124 | 308 |
+
+The median machine computed on 2.5 cores (protocol 0.85 with its polling, callbacks 0.63, codec 0.24, senders 0.24, compilers 0.16), spent 0.22 on sending 46 MB/s in 2,900 packets/s, lost 0.2, and was idle on 4.9.
+The last hosts of the stages (2, 6, 36 and 39) were four of the seven with the most steal time.
+
+The seven swaps changed the worst member's p99 in their windows by −54, +56, −6, −176, +23, +33 and −3,528 ms against the control run. The machines' noise exceeds what a swap costs.
