@@ -3,13 +3,16 @@ package org.baton.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.baton.cli.operator.MonitorOptions;
 import org.baton.scenario.deployment.ClusterOptions;
+import org.baton.scenario.format.Action;
 import org.baton.scenario.run.RunOptions;
 import org.baton.scenario.run.ScenarioRunner;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +72,19 @@ final class ScenarioRunCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Replaces the file's archive_members. 0 keeps messages in memory only.")
   private @Nullable Integer archiveMembers;
+
+  @Option(
+      names = "--old-build",
+      paramLabel = "DIR",
+      description =
+          "The installation or built checkout that members start with. Default: this one.")
+  private @Nullable Path oldBuild;
+
+  @Option(
+      names = "--new-build",
+      paramLabel = "DIR",
+      description = "The one to which an upgrade event takes them. Default: this one.")
+  private @Nullable Path newBuild;
 
   @Mixin private MonitorOptions monitorOptions;
 
@@ -130,6 +146,9 @@ final class ScenarioRunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Map<Action.Build, Path> builds = new EnumMap<>(Action.Build.class);
+    Optional.ofNullable(oldBuild).ifPresent(path -> builds.put(Action.Build.OLD, path));
+    Optional.ofNullable(newBuild).ifPresent(path -> builds.put(Action.Build.NEW, path));
     var options =
         new RunOptions(
             scenarioFile,
@@ -140,7 +159,8 @@ final class ScenarioRunCommand implements Callable<Integer> {
             archiveMembers == null ? OptionalInt.empty() : OptionalInt.of(archiveMembers),
             Optional.ofNullable(cluster).map(ClusterArguments::toOptions),
             Optional.empty(),
-            monitorOptions.findConfig());
+            monitorOptions.findConfig(),
+            builds);
     return ScenarioRunner.runAndCheck(options, command.commandLine().getOut());
   }
 }

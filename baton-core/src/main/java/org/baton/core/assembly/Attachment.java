@@ -12,6 +12,7 @@ import org.baton.core.member.attachment.FollowerLinks;
 import org.baton.core.member.attachment.MemberPort;
 import org.baton.core.member.attachment.StallDetector;
 import org.baton.core.member.attachment.TakeoverTrigger;
+import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.service.OwnNode;
@@ -153,7 +154,10 @@ final class Attachment {
       current.consumeOnProtocolThread(local.turnBudget());
     }
     delegation.runOnce();
-    links.updateStandbyLinks(delegation.isDelegate());
+    if (links.updateStandbyLinks(delegation.isDelegate()) && memory != null) {
+      // During a takeover, the mapping would block the start of the successor's threads.
+      memory.prefaultLog();
+    }
     if (announcedNodeId != selectedNodeId && getChoice().nodeId() != 0) {
       announcedNodeId = selectedNodeId;
       onChoiceChanged.run();
@@ -261,6 +265,7 @@ final class Attachment {
             ? timeoutNanos
             : Math.min(timeoutNanos, trigger.poll(node, platform.nanoTime()));
       }
+      attached.stopAcknowledging();
     } catch (Throwable failure) {
       lifecycle.fail(failure);
     }
@@ -287,6 +292,7 @@ final class Attachment {
   }
 
   private void detach() {
+    port.deliveryQueue().setActivityListener(DeliveryQueue.ActivityListener.NONE);
     Optional.ofNullable(follower).ifPresent(Follower::close);
     Optional.ofNullable(memory).ifPresent(NodeMemory::close);
     follower = null;

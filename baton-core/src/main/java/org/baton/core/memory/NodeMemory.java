@@ -85,6 +85,11 @@ public final class NodeMemory implements AutoCloseable {
     return region.getWord(Layout.LOG_CHUNK_COUNT) * region.getChunkBytes();
   }
 
+  /** See {@link NodeRegion#prefault}. */
+  public void prefaultLog() {
+    region.prefault(Layout.getChunkAddress(0, region.getChunkBytes()), getLogCapacityBytes());
+  }
+
   /** Reads the clock of the heartbeats. */
   public long getHostNanos() {
     return region.getHostNanos();
@@ -170,6 +175,11 @@ public final class NodeMemory implements AutoCloseable {
       self.set(Layout.WAKE_UP_DELAY, self.getPendingWakeUpNanos());
       self.set(Layout.WAKE_UP_TIME, 0);
     }
+  }
+
+  /** This member no longer counts in its node's votes, although its node thread may still run. */
+  public void stopAcknowledging() {
+    setOwnWord(Layout.IS_TERMINATING, 1);
   }
 
   /** Without heartbeats, this member appears paused although its node thread runs. */

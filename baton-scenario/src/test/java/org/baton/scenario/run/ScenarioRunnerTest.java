@@ -13,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -160,7 +161,8 @@ class ScenarioRunnerTest {
                 OptionalInt.empty(),
                 Optional.of(cluster),
                 Optional.empty(),
-                Optional.empty());
+                Optional.empty(),
+                Map.of());
         assertThat(ScenarioRunner.selectArchiveMembers(options, ScenarioReader.read(file)))
             .isEmpty();
         runs.add(() -> ScenarioRunner.runAndCheck(options, new PrintWriter(output)));

@@ -17,6 +17,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Violation;
+import org.baton.testing.SourcePatch;
 
 /** Makes one node execute a command wrongly. It runs inside a {@link MutatedStack}. */
 public final class DivergenceScript implements BiFunction<Long, String, List<String>> {
@@ -52,7 +53,12 @@ public final class DivergenceScript implements BiFunction<Long, String, List<Str
     return switch (target.fault()) {
       case FORGOTTEN_RELEASES ->
           new GroupState(
-              next, after.deployment(), after.durability(), after.shutdown(), Features.UNRECORDED);
+              next,
+              after.deployment(),
+              after.durability(),
+              after.shutdown(),
+              Features.UNRECORDED,
+              after.settings());
       case REVERSED_VIEW ->
           changesView
               ? after.withMembers(

@@ -1,6 +1,7 @@
 package org.baton.core.member.delivery;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -9,10 +10,9 @@ import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.SwapHistory;
-import org.baton.core.state.UpgradeStatus;
 import org.jspecify.annotations.Nullable;
 
-/** The modules, swap outcomes, departures and feature level that no crash can undo. Thread-safe. */
+/** The modules, swap outcomes, departures and settings that no crash can undo. Thread-safe. */
 final class FinalState {
   private SwapHistory executedHistory = SwapHistory.EMPTY;
   private @Nullable SwapHistory durableHistory;
@@ -50,9 +50,8 @@ final class FinalState {
     return departures;
   }
 
-  UpgradeStatus getUpgradeStatus() {
-    GroupState state = durableState;
-    return state == null ? UpgradeStatus.UNKNOWN : UpgradeStatus.of(state);
+  Optional<GroupState> findDurableState() {
+    return Optional.ofNullable(durableState);
   }
 
   private void updateSwaps() {

@@ -78,8 +78,6 @@ public final class FailoverModule implements ProtocolModule, Group.Events {
   private void replaceFailures(GroupState state, Roster current) {
     moduleFaultPolicy.reportFaultyInstallations(state, current);
     rolePolicy.changeRoles(
-        state.getEpoch(),
-        current,
-        moduleFaultPolicy.listIneligibleIds(state.deployment(), current));
+        state, current, moduleFaultPolicy.listIneligibleIds(state.deployment(), current));
   }
 }
