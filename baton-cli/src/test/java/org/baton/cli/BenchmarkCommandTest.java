@@ -56,7 +56,7 @@ class BenchmarkCommandTest {
     "--members 0, --members 0 must be at least 1",
     "--members 2 --rate NaN, --rate NaN must be at least 1",
     "--members 2 --members-per-host 0, members_per_host",
-    "--members 2 --module total_order=raft, no total_order module is named"
+    "--members 2 --module total_order=zab, no total_order module is named"
   })
   void badOptionIsNamed(String options, String expectedError) {
     assertThat(runBenchmark(options).assertExitCode(2).errors()).contains(expectedError);

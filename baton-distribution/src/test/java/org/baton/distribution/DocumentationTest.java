@@ -95,6 +95,11 @@ class DocumentationTest {
     for (Path file : listSourceFiles(".java")) {
       sources.append(removeWhitespace(Files.readString(file)));
     }
+    // The tests of the command compile and run these files: see ExampleJar.copyManual.
+    Pattern.compile("^`src/main/[^`]+`:\n\n```java\n(.*?)^```", Pattern.MULTILINE | Pattern.DOTALL)
+        .matcher(Files.readString(HOME.resolve("docs/writing-a-module.md")))
+        .results()
+        .forEach(listing -> sources.append(removeWhitespace(listing.group(1))));
 
     assertThat(listSamples("java"))
         .isNotEmpty()
