@@ -67,17 +67,15 @@ final class ArchivedJars {
 
   /** Passes the session the jars that have arrived, and the last entry that it may write. */
   void addArrivedJars() {
+    boolean areAllSynced = true;
     for (String hash : retainedHashes) {
-      if (!writes.containsKey(hash)) {
+      JarWrite write = writes.get(hash);
+      areAllSynced &= write != null && write.isSynced();
+      if (write == null) {
         library.findJar(hash).ifPresent(source -> startWrite(hash, source));
       }
     }
-    List<ModuleSpec> startedModules =
-        deployment.installations().stream()
-            .filter(it -> !it.awaitsStart())
-            .map(Installation::spec)
-            .toList();
-    if (listUnsyncedHashes(startedModules).isEmpty()) {
+    if (areAllSynced || listUnsyncedHashes(listStartedModules()).isEmpty()) {
       maxPosition = null;
       hasInitialJars = true;
     } else if (maxPosition == null) {
@@ -111,6 +109,13 @@ final class ArchivedJars {
       }
     }
     return new SwapPreparation(preparation.swapId(), SwapPreparation.Result.ARCHIVING, "");
+  }
+
+  private List<ModuleSpec> listStartedModules() {
+    return deployment.installations().stream()
+        .filter(it -> !it.awaitsStart())
+        .map(Installation::spec)
+        .toList();
   }
 
   private List<String> listUnsyncedHashes(List<ModuleSpec> modules) {

@@ -1,5 +1,11 @@
 package org.baton.core.node.relay;
 
+import org.baton.core.timing.TimingConfig;
+import org.baton.core.slot.ExecutedSlot;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.Set;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.service.SlotExchange;
@@ -12,15 +18,30 @@ import org.baton.spi.service.Timer;
 /**
  * Sends decisions and durable points downward, until they cover the last slot for which this node
  * is responsible.
+ *
+ * <p>Only the archives need a decision at once, because no member delivers a slot before they have
+ * synced it. The other nodes get it with the durable point or the next slot, which saves each a
+ * frame and a wake-up.
  */
 final class DecisionSender {
+  /** Well below the time after which a node pulls a decision. */
+  private static final long MAX_DEFERRAL_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos() / 2;
+
   record DurableSlot(long index) {}
 
   private final SlotExchange log;
   private final SyncedSlots syncedSlots;
   private final Channel<DurableSlot> channel;
   private final Timer timer;
+  private final Timer deferralTimer;
   private List<Peer> destinations = List.of();
+
+  /** The archives and relays. Empty in a memory-only group. */
+  private Set<Peer> urgentNodes = Set.of();
+
+  /** The last executed slot that waits for a sync. */
+  private long syncingIndex;
+
   private long coveredIndex;
   private long sentIndex;
 
@@ -30,6 +51,7 @@ final class DecisionSender {
   DecisionSender(ModuleContext context) {
     this.log = context.require(SlotExchange.SERVICE);
     this.timer = new Timer(context, this::sendDecision);
+    this.deferralTimer = new Timer(context, this::sendDecisionToAll);
     this.syncedSlots = context.require(SyncedSlots.SERVICE);
     this.channel =
         new Channel<>(
@@ -38,6 +60,17 @@ final class DecisionSender {
             DurableSlot.class,
             (_, slot) -> syncedSlots.learnSyncedSlot(slot.index()));
     context.subscribe(SyncedSlots.SERVICE, this::announceDurableSlot);
+  }
+
+  void setRoutes(List<Peer> archives, List<Peer> relays) {
+    urgentNodes =
+        archives.isEmpty()
+            ? Set.of()
+            : Stream.concat(archives.stream(), relays.stream()).collect(Collectors.toSet());
+  }
+
+  void recordExecuted(ExecutedSlot slot) {
+    syncingIndex = slot.getMessageCount() > 0 ? slot.getSlotIndex() : 0;
   }
 
   /** Sends each decision up to {@code slotIndex} to {@code newDestinations}. */
@@ -57,16 +90,15 @@ final class DecisionSender {
 
   /** Sends the pending decision, which may have ended an epoch, and forgets the covered slots. */
   void flushAndReset() {
-    if (timer.isScheduled()) {
-      timer.cancel();
-      sendDecision();
-    }
+    flushDecision();
+    syncingIndex = 0;
     coveredIndex = 0;
     sentIndex = 0;
   }
 
   private void announceDurableSlot(long slotIndex) {
     if (unannouncedIndex > 0) {
+      flushDecision();
       channel.send(destinations, new DurableSlot(slotIndex));
     }
     if (slotIndex >= unannouncedIndex) {
@@ -74,7 +106,27 @@ final class DecisionSender {
     }
   }
 
+  private void flushDecision() {
+    if (timer.isScheduled() || deferralTimer.isScheduled()) {
+      timer.cancel();
+      sendDecisionToAll();
+    }
+  }
+
   private void sendDecision() {
+    if (urgentNodes.isEmpty() || syncingIndex != log.getDecidedIndex() || unannouncedIndex == 0) {
+      sendDecisionToAll();
+      return;
+    }
+    sentIndex = syncingIndex;
+    List<Peer> urgent = new ArrayList<>(destinations);
+    urgent.retainAll(urgentNodes);
+    log.sendDecision(urgent);
+    deferralTimer.schedule(MAX_DEFERRAL_NANOS);
+  }
+
+  private void sendDecisionToAll() {
+    deferralTimer.cancel();
     sentIndex = log.getDecidedIndex();
     log.sendDecision(destinations);
   }

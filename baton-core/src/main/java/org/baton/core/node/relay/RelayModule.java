@@ -1,5 +1,6 @@
 package org.baton.core.node.relay;
 
+import org.baton.core.service.SyncedSlots;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -80,6 +81,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     this.leaves =
         new LeafTracker(context, local.counters(), this::updateGroups, this::sendLeafList);
     this.relayedSlots = local.counters().register("slots_relayed");
+    context.subscribe(SyncedSlots.SERVICE, _ -> cost.markSlotTurn());
     context.subscribe(SlotExchange.SERVICE, this);
     context.subscribe(Group.SERVICE, this);
     context.subscribe(Lanes.SERVICE, progressReporter::scheduleReport);
@@ -107,6 +109,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
 
   @Override
   public void onExecuted(ExecutedSlot slot) {
+    decisionSender.recordExecuted(slot);
     for (Command command : slot.getCommands()) {
       if (command instanceof Credit credit) {
         timeout.recordCredit(credit);
@@ -187,6 +190,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   private void updateGroups(Roster routingRoster) {
     List<Peer> formerRelays = new ArrayList<>(groups == null ? List.of() : groups.getRelays());
     groups = new RelayGroups(routingRoster, requireNonNull(settings).groupSize());
+    decisionSender.setRoutes(routingRoster.getArchiveMembers(), groups.getRelays());
     cost.setChildCount(groups.getProposerChildren().size());
     links.keepConnected(Links.Purpose.SLOTS, groups.listStandbyPeers());
     List<Peer> newRelays = new ArrayList<>(groups.getRelays());
