@@ -122,7 +122,7 @@ final class DecisionSender {
     List<Peer> urgent = new ArrayList<>(destinations);
     urgent.retainAll(urgentNodes);
     log.sendDecision(urgent);
-    deferralTimer.schedule(MAX_DEFERRAL_NANOS);
+    deferralTimer.scheduleIfIdle(MAX_DEFERRAL_NANOS);
   }
 
   private void sendDecisionToAll() {

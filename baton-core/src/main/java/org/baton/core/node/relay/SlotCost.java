@@ -12,7 +12,7 @@ final class SlotCost {
   private static final long MIN_NANOS_PER_CHILD = MICROSECONDS.toNanos(25);
 
   /** Longer intervals would approach the timeouts of the log. */
-  private static final long MAX_NANOS = MILLISECONDS.toNanos(15);
+  static final long MAX_NANOS = MILLISECONDS.toNanos(15);
 
   /** An estimate moves towards each sample by this fraction of itself, and so tracks the median. */
   private static final int STEP_DIVISOR = 16;
