@@ -15,8 +15,8 @@ import org.baton.spi.service.Timer;
  * decisions clock a distant or stalled group. Load therefore enlarges the slots, not their rate.
  */
 final class ProposalPacer {
-  /** The interval is this many times the cost of a slot, so two thirds remain for other work. */
-  private static final int COST_FACTOR = 3;
+  /** The interval is this many times the cost of a slot, so half remains for other work. */
+  private static final int COST_FACTOR = 2;
 
   /** So many undecided slots delay no further one, because waiting for votes costs no CPU time. */
   private static final int PIPELINE_DEPTH = 4;

@@ -9,10 +9,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  */
 final class SlotCost {
   /** A slot, a vote and a decision each take a system call. */
-  private static final long MIN_NANOS_PER_CHILD = MICROSECONDS.toNanos(25);
+  private static final long MIN_NANOS_PER_CHILD = MICROSECONDS.toNanos(37);
 
   /** Longer intervals would approach the timeouts of the log. */
-  static final long MAX_NANOS = MILLISECONDS.toNanos(15);
+  static final long MAX_NANOS = MILLISECONDS.toNanos(22);
 
   /** An estimate moves towards each sample by this fraction of itself, and so tracks the median. */
   private static final int STEP_DIVISOR = 16;
