@@ -41,9 +41,9 @@ final class SlotCost {
     isSlotTurn = false;
   }
 
-  /** {@code wakeUpDelayNanos} grows with the work that the followers do for each slot. */
+  /** The median follower waits {@code wakeUpDelayNanos}, for half of the followers' work. */
   void recordProposal(long wakeUpDelayNanos) {
-    wakeUpNanos = updateEstimate(wakeUpNanos, wakeUpDelayNanos);
+    wakeUpNanos = updateEstimate(wakeUpNanos, 2 * wakeUpDelayNanos);
     threadNanos = updateEstimate(threadNanos, slotThreadNanos);
     slotThreadNanos = 0;
     markSlotTurn();

@@ -28,7 +28,7 @@ final class SlotCostTest {
 
   @Test
   void followersThatWaitForCoresRaiseTheCostUntilTheyRecover() {
-    recordSlots(200, MILLISECOND, 8 * MILLISECOND);
+    recordSlots(200, MILLISECOND, 4 * MILLISECOND);
     assertThat(cost.getNanos()).isEqualTo(8 * MILLISECOND);
 
     recordSlots(40, MILLISECOND, 0);
