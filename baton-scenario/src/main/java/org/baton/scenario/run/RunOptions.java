@@ -1,13 +1,19 @@
 package org.baton.scenario.run;
 
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import org.baton.monitor.MonitorConfig;
 import org.baton.scenario.deployment.ClusterOptions;
+import org.baton.scenario.format.Action;
 
-/** What to run. An empty value leaves the scenario file's own in force. */
+/**
+ * What to run. An empty value leaves the scenario file's own in force.
+ *
+ * @param buildDirectories a checkout or an installation for each build that is not the runner's
+ */
 public record RunOptions(
     Path scenarioFile,
     Path outputDirectory,
@@ -17,7 +23,8 @@ public record RunOptions(
     OptionalInt archiveMembers,
     Optional<ClusterOptions> cluster,
     Optional<BenchmarkOptions> benchmark,
-    Optional<MonitorConfig> monitor) {
+    Optional<MonitorConfig> monitor,
+    Map<Action.Build, Path> buildDirectories) {
 
   public RunOptions {
     if (archiveMembers.orElse(0) < 0) {
@@ -39,7 +46,8 @@ public record RunOptions(
         OptionalInt.empty(),
         Optional.empty(),
         Optional.empty(),
-        Optional.empty());
+        Optional.empty(),
+        Map.of());
   }
 
   public RunOptions withBenchmark(BenchmarkOptions options) {
@@ -52,6 +60,7 @@ public record RunOptions(
         archiveMembers,
         cluster,
         Optional.of(options),
-        monitor);
+        monitor,
+        buildDirectories);
   }
 }
