@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.Peer;
@@ -27,6 +28,7 @@ final class ScenarioApplication implements Application {
   private final Load load;
   private final DeliveryThrottle throttle;
   private final SeededState state;
+  private LongSupplier currentGeneration = () -> 1;
   private long generation = 1;
   private long rolesIndex = -1;
   private int rolesOrdinal;
@@ -40,7 +42,11 @@ final class ScenarioApplication implements Application {
   }
 
   /** Sets the identity, which is known only after the callbacks may have started. */
-  void setSelf(Peer peer) {
+  /**
+   * A member that joins after a restart gets no {@link #onRestart}, and asks for its generation.
+   */
+  void setSelf(Peer peer, LongSupplier memberGeneration) {
+    currentGeneration = memberGeneration;
     self.complete(peer);
   }
 
@@ -61,6 +67,9 @@ final class ScenarioApplication implements Application {
     view.members().forEach(member -> indexes.set(MemberNames.parseIndex(member)));
     load.setView(indexes);
     boolean containsSelf = view.members().contains(self.join());
+    if (containsSelf) {
+      generation = Math.max(generation, currentGeneration.getAsLong());
+    }
     reports.accept(
         new Report.ViewInstalled(generation, view.id(), indexes.toLongArray(), containsSelf));
   }
