@@ -1,5 +1,9 @@
 package org.baton.core.node.relay;
 
+import org.baton.core.state.Node;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Durability;
+import java.util.Optional;
 import org.baton.core.timing.TimingConfig;
 import org.baton.core.slot.ExecutedSlot;
 import java.util.stream.Collectors;
@@ -36,8 +40,9 @@ final class DecisionSender {
   private final Timer deferralTimer;
   private List<Peer> destinations = List.of();
 
-  /** The archives and relays. Empty in a memory-only group. */
-  private Set<Peer> urgentNodes = Set.of();
+  private List<Peer> relays = List.of();
+  private List<Peer> archivingNodes = List.of();
+  private Optional<Durability> durability = Optional.empty();
 
   /** The last executed slot that waits for a sync. */
   private long syncingIndex;
@@ -62,11 +67,21 @@ final class DecisionSender {
     context.subscribe(SyncedSlots.SERVICE, this::announceDurableSlot);
   }
 
-  void setRoutes(List<Peer> archives, List<Peer> relays) {
-    urgentNodes =
-        archives.isEmpty()
-            ? Set.of()
-            : Stream.concat(archives.stream(), relays.stream()).collect(Collectors.toSet());
+  /** The archiving members can change without a new roster. */
+  void updateArchives(GroupState state) {
+    if (!state.durability().equals(durability)) {
+      durability = state.durability();
+      archivingNodes =
+          durability.stream()
+              .flatMap(it -> it.collectArchivingIds().stream())
+              .flatMap(memberId -> state.membership().findNodeOf(memberId).stream())
+              .map(Node::toPeer)
+              .toList();
+    }
+  }
+
+  void setRelays(List<Peer> newRelays) {
+    relays = newRelays;
   }
 
   void recordExecuted(ExecutedSlot slot) {
@@ -114,13 +129,13 @@ final class DecisionSender {
   }
 
   private void sendDecision() {
-    if (urgentNodes.isEmpty() || syncingIndex != log.getDecidedIndex() || unannouncedIndex == 0) {
+    if (archivingNodes.isEmpty() || syncingIndex != log.getDecidedIndex() || unannouncedIndex == 0) {
       sendDecisionToAll();
       return;
     }
     sentIndex = syncingIndex;
     List<Peer> urgent = new ArrayList<>(destinations);
-    urgent.retainAll(urgentNodes);
+    urgent.removeIf(node -> !archivingNodes.contains(node) && !relays.contains(node));
     log.sendDecision(urgent);
     deferralTimer.scheduleIfIdle(MAX_DEFERRAL_NANOS);
   }

@@ -94,6 +94,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
 
   @Override
   public void onState(GroupState state, Roster newRoster) {
+    decisionSender.updateArchives(state);
     ModuleSpec orderModule = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER).spec();
     LogSettings newSettings = LogSettings.readOrDefault(orderModule);
     if (newRoster == roster && newSettings.equals(settings)) {
@@ -190,7 +191,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   private void updateGroups(Roster routingRoster) {
     List<Peer> formerRelays = new ArrayList<>(groups == null ? List.of() : groups.getRelays());
     groups = new RelayGroups(routingRoster, requireNonNull(settings).groupSize());
-    decisionSender.setRoutes(routingRoster.getArchiveMembers(), groups.getRelays());
+    decisionSender.setRelays(groups.getRelays());
     cost.setChildCount(groups.getProposerChildren().size());
     links.keepConnected(Links.Purpose.SLOTS, groups.listStandbyPeers());
     List<Peer> newRelays = new ArrayList<>(groups.getRelays());
