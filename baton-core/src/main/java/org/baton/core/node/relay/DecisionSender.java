@@ -1,20 +1,17 @@
 package org.baton.core.node.relay;
 
-import org.baton.core.state.Node;
-import org.baton.core.state.GroupState;
-import org.baton.core.state.Durability;
-import java.util.Optional;
-import org.baton.core.timing.TimingConfig;
-import org.baton.core.slot.ExecutedSlot;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.ArrayList;
-import java.util.Set;
 import java.util.List;
+import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.service.SyncedSlots;
+import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.state.Durability;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Node;
 import org.baton.core.system.ChannelIds;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Timer;
@@ -129,7 +126,9 @@ final class DecisionSender {
   }
 
   private void sendDecision() {
-    if (archivingNodes.isEmpty() || syncingIndex != log.getDecidedIndex() || unannouncedIndex == 0) {
+    if (archivingNodes.isEmpty()
+        || syncingIndex != log.getDecidedIndex()
+        || unannouncedIndex == 0) {
       sendDecisionToAll();
       return;
     }

@@ -1,6 +1,5 @@
 package org.baton.core.node.relay;
 
-import org.baton.core.service.SyncedSlots;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.baton.core.service.Group;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.service.SlotExchange;
+import org.baton.core.service.SyncedSlots;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.slot.SmallGroups;
 import org.baton.core.state.Command;
