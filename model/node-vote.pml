@@ -4,7 +4,9 @@
  * Members 0 to 4 are the voters, on three nodes. Process 5 attaches to node 0 and is not admitted.
  * A node's state changes atomically, and any of its running members can act as its delegate;
  * takeover.pml justifies both. A vote is a count of acknowledgements, and names no member. An
- * acknowledgement is any observation that a process runs: its waiting node thread, or a heartbeat.
+ * acknowledgement is any observation that a process runs: a heartbeat, or a waiting node thread
+ * whose last heartbeat is at most 120 ms old. So a process that is halted without a signal fails,
+ * in this model, up to 120 ms later. Only majorityRequired depends on that time.
  *
  * A node's state is in its log only while a second process is attached, and otherwise in the heap of
  * its only member. A failed member has crashed, or is paused until the end of the run.

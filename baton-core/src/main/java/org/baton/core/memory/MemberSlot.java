@@ -1,6 +1,7 @@
 package org.baton.core.memory;
 
 import java.lang.invoke.VarHandle;
+import org.baton.core.timing.TimingConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemberSlot {
   static final int MAX_REPORT_BYTES = Layout.REPORT_ENTRY_BYTES - Layout.ENTRY_HEADER_BYTES;
+
+  private static final long MAX_WAIT_NANOS =
+      TimingConfig.DEFAULT.getHeartbeatIntervalNanos() + TimingConfig.DEFAULT.getTickIntervalNanos();
 
   private final NodeRegion region;
   private final int slotIndex;
@@ -78,6 +82,14 @@ public final class MemberSlot {
   /** See {@link NodeRegion#isThreadWaiting}. */
   public boolean isWaiting() {
     return region.isThreadWaiting(slotIndex) && isAcknowledging();
+  }
+
+  /**
+   * Like {@link #isWaiting}, unless a heartbeat is overdue. A thread that a freezer has halted may
+   * stay in the kernel's queue beyond its timeout.
+   */
+  public boolean isWaitingWithHeartbeat() {
+    return getSilenceNanos() <= MAX_WAIT_NANOS && isWaiting();
   }
 
   /** Tells whether the member has written a heartbeat after {@code hostNanos}. */

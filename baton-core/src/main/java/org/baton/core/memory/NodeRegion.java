@@ -87,7 +87,7 @@ public interface NodeRegion {
 
   /**
    * Returns true only if the node thread of a slot is waiting for a wake-up, which the thread of a
-   * paused or dead process is not. Wakes nobody.
+   * process that a signal has stopped or killed is not. Wakes nobody.
    */
   boolean isThreadWaiting(int slotIndex);
 

@@ -1,6 +1,7 @@
 package org.baton.core.memory;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,7 +15,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.baton.core.memory.InProcessNode.NodeThread;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +87,44 @@ class NodeMemoryTest {
     assertThat(fill).isCompleted();
     assertThat(writer.read(position).get(0)).isEqualTo((byte) 7);
     assertThat(readTypes(successor)).isEqualTo(types);
+  }
+
+  /** A freezer can leave a thread in the futex's queue after its timeout. */
+  @Test
+  void waitingThreadCountsOnlyUntilItsHeartbeatIsOverdue() {
+    var clock = new AtomicLong();
+    var task = new AtomicReference<LongSupplier>(() -> 0);
+    var host = new InProcessNode(CHUNK_BYTES, null, clock::get);
+    NodeMemory delegate = host.attach(1, 1, InProcessNode.NodeThread.NONE);
+    NodeMemory follower =
+        host.attach(
+            1,
+            2,
+            new InProcessNode.NodeThread() {
+              @Override
+              public void start(LongSupplier nodeThreadTask) {
+                task.set(nodeThreadTask);
+              }
+
+              @Override
+              public boolean isWaiting() {
+                return true;
+              }
+            });
+    MemberSlot slot = requireNonNull(delegate.findMember(2));
+
+    clock.set(MILLISECONDS.toNanos(100));
+    assertThat(slot.isWaitingWithHeartbeat()).isTrue();
+    clock.set(MILLISECONDS.toNanos(121));
+    assertThat(slot.isWaitingWithHeartbeat()).as("frozen").isFalse();
+
+    follower.setHeartbeatEnabled(false);
+    requireNonNull(task.get()).getAsLong();
+    assertThat(slot.isWaitingWithHeartbeat()).as("with a stuck protocol thread").isFalse();
+
+    follower.setHeartbeatEnabled(true);
+    requireNonNull(task.get()).getAsLong();
+    assertThat(slot.isWaitingWithHeartbeat()).isTrue();
   }
 
   @Test

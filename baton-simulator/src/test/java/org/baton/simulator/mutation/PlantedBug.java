@@ -69,7 +69,7 @@ enum PlantedBug {
   SENDER_DOES_NOT_REPEAT_RUNS(
       "assembly/Delegation", "port.sendQueue().repeatUnacceptedRuns();", ""),
   VOTE_WITHOUT_ACKNOWLEDGEMENT(
-      "node/stream/AcknowledgementCounter", "!follower.isWaiting()", "false"),
+      "node/stream/AcknowledgementCounter", "!follower.isWaitingWithHeartbeat()", "false"),
 
   DELIVERY_BEFORE_DURABILITY(
       "node/durability/DurabilityModule",

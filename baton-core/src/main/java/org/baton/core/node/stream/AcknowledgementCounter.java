@@ -66,7 +66,7 @@ final class AcknowledgementCounter {
     }
     List<MemberSlot> missingFollowers = new ArrayList<>(0);
     for (MemberSlot follower : votingFollowers) {
-      if (!nodeLog.isEnabled() || !follower.isWaiting()) {
+      if (!nodeLog.isEnabled() || !follower.isWaitingWithHeartbeat()) {
         missingFollowers.add(follower);
       }
     }
@@ -88,7 +88,7 @@ final class AcknowledgementCounter {
       if (nodeLog.isEnabled()
           && request
               .missingFollowers()
-              .removeIf(it -> it.hasRunSince(request.hostNanos()) || it.isWaiting())) {
+              .removeIf(it -> it.hasRunSince(request.hostNanos()) || it.isWaitingWithHeartbeat())) {
         events.onAcknowledged(request.slot(), countAllExcept(request.missingFollowers()));
       }
     }
