@@ -12,7 +12,8 @@ public final class MemberSlot {
   static final int MAX_REPORT_BYTES = Layout.REPORT_ENTRY_BYTES - Layout.ENTRY_HEADER_BYTES;
 
   private static final long MAX_WAIT_NANOS =
-      TimingConfig.DEFAULT.getHeartbeatIntervalNanos() + TimingConfig.DEFAULT.getTickIntervalNanos();
+      TimingConfig.DEFAULT.getHeartbeatIntervalNanos()
+          + TimingConfig.DEFAULT.getTickIntervalNanos();
 
   private final NodeRegion region;
   private final int slotIndex;
