@@ -13,6 +13,7 @@ import org.baton.core.service.Group;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.service.SlotExchange;
+import org.baton.core.service.SyncedSlots;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.slot.SmallGroups;
 import org.baton.core.state.Command;
@@ -80,6 +81,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     this.leaves =
         new LeafTracker(context, local.counters(), this::updateGroups, this::sendLeafList);
     this.relayedSlots = local.counters().register("slots_relayed");
+    context.subscribe(SyncedSlots.SERVICE, _ -> cost.markSlotTurn());
     context.subscribe(SlotExchange.SERVICE, this);
     context.subscribe(Group.SERVICE, this);
     context.subscribe(Lanes.SERVICE, progressReporter::scheduleReport);
@@ -92,6 +94,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
 
   @Override
   public void onState(GroupState state, Roster newRoster) {
+    decisionSender.updateArchives(state);
     ModuleSpec orderModule = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER).spec();
     LogSettings newSettings = LogSettings.readOrDefault(orderModule);
     if (newRoster == roster && newSettings.equals(settings)) {
@@ -107,6 +110,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
 
   @Override
   public void onExecuted(ExecutedSlot slot) {
+    decisionSender.recordExecuted(slot);
     for (Command command : slot.getCommands()) {
       if (command instanceof Credit credit) {
         timeout.recordCredit(credit);
@@ -187,6 +191,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   private void updateGroups(Roster routingRoster) {
     List<Peer> formerRelays = new ArrayList<>(groups == null ? List.of() : groups.getRelays());
     groups = new RelayGroups(routingRoster, requireNonNull(settings).groupSize());
+    decisionSender.setRelays(groups.getRelays());
     cost.setChildCount(groups.getProposerChildren().size());
     links.keepConnected(Links.Purpose.SLOTS, groups.listStandbyPeers());
     List<Peer> newRelays = new ArrayList<>(groups.getRelays());
