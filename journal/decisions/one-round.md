@@ -70,7 +70,6 @@ The sync stage is the largest, at 1.3 of 4.1 ms. The write takes 0.8 of that, an
 | Acknowledgements beside the sync | Since they need no wake-up, the whole vote stage is about one hop |
 | The disk thread starts the next batch by itself | A wake-up took 0.16 ms, and a tenth of the batches followed the last within 0.27 ms (one noisy run at 150,000/s). Slots have become shorter since |
 | A cheaper batch | In that run, encoding, checksums and the calls around the sync took 0.3 of 1.15 ms |
-| Above five nodes: the decision only to the archives, and to others with the durable point | It would save one of four messages per node and slot. Archives behind a relay also get the decision a hop late |
 
 ## Snapshots and verification (O43)
 
