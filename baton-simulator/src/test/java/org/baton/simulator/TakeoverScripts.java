@@ -3,17 +3,15 @@ package org.baton.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.baton.simulator.platform.Frame;
-import org.baton.spi.codec.Codec;
-import java.util.function.UnaryOperator;
-import java.util.Arrays;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
@@ -24,6 +22,7 @@ import org.baton.core.system.ChannelIds;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.FaultInjector;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.Frame;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.baton.spi.ModuleContext;
@@ -31,6 +30,7 @@ import org.baton.spi.ModuleFactory;
 import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.codec.Codec;
 import org.baton.spi.service.Clock;
 
 /** Scripts that both a test and the search for a planted bug run. */
