@@ -119,11 +119,11 @@ class NodeMemoryTest {
     assertThat(slot.isWaitingWithHeartbeat()).as("frozen").isFalse();
 
     follower.setHeartbeatEnabled(false);
-    requireNonNull(task.get()).getAsLong();
+    var _ = requireNonNull(task.get()).getAsLong();
     assertThat(slot.isWaitingWithHeartbeat()).as("with a stuck protocol thread").isFalse();
 
     follower.setHeartbeatEnabled(true);
-    requireNonNull(task.get()).getAsLong();
+    var _ = requireNonNull(task.get()).getAsLong();
     assertThat(slot.isWaitingWithHeartbeat()).isTrue();
   }
 
