@@ -70,7 +70,6 @@ The sync stage is the largest, at 1.3 of 4.1 ms. The write takes 0.8 of that, an
 | Acknowledgements beside the sync | Since they need no wake-up, the whole vote stage is about one hop |
 | The disk thread starts the next batch by itself | A wake-up took 0.16 ms, and a tenth of the batches followed the last within 0.27 ms (one noisy run at 150,000/s). Slots have become shorter since |
 | A cheaper batch | In that run, encoding, checksums and the calls around the sync took 0.3 of 1.15 ms |
-| Above five nodes: the decision only to the archives, and to others with the durable point | It would save one of four messages per node and slot. Archives behind a relay also get the decision a hop late |
 
 ## Snapshots and verification (O43)
 
@@ -88,3 +87,8 @@ I suspected background work of a p99 of 63 to 71 ms at 150,000/s. One run on a b
 | New segment | 2.7 | 0.1% | 0 |
 
 The syncs' p99 was 3.2 ms, so none of these explains tens of milliseconds. That run's p99 was 24 ms. I did not find the cause of the earlier figure, and left the verification as it is.
+
+## Tests that depended on the old timing
+
+`CatchUpTest` got its gap partly from the slots of the reports, and now has smaller logs. The script for `SUCCESSOR_FORGETS_PROMISE` stopped finding that bug, because the faulty node now decided
+for itself and told the next leader. It now loses the former leader's votes.
