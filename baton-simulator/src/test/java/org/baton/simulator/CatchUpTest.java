@@ -22,11 +22,13 @@ import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members whose backlog is several times {@code retentionBytes}. The load is 1 MB/s. */
 class CatchUpTest {
   private static final int RETENTION_BYTES = 4 << 20;
+  private static final int MAX_RETAINED_BYTES = RETENTION_BYTES / 4 * 3;
   private static final int LOG_BYTES = 12 << 20;
   private static final Workload.Settings LOAD = new Workload.Settings(200, 1, 1, 10_000, 0, 0);
   private static final Duration FAULT_DURATION = Duration.ofSeconds(20);
@@ -35,16 +37,39 @@ class CatchUpTest {
   /** A quarter of the load's rate. */
   private static final Duration MESSAGE_COST = Duration.ofMillis(20);
 
-  @ParameterizedTest(name = "archive member {0}")
-  @ValueSource(booleans = {false, true})
-  void slowApplicationStaysAMemberAndSlowsNobody(boolean archives) {
+  enum Laggard {
+    NO_ARCHIVE,
+    LAST_ARCHIVE,
+    ARCHIVING_FOLLOWER
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void slowApplicationStaysAMemberAndSlowsNobody(Laggard kind) {
     runScript(
         cluster -> {
           SimulatedMember laggard =
-              archives ? deposeArchivingDelegate(cluster) : selectNonArchiving(cluster);
+              switch (kind) {
+                case NO_ARCHIVE -> selectNonArchiving(cluster);
+                case LAST_ARCHIVE -> listArchiving(cluster).getLast();
+                case ARCHIVING_FOLLOWER -> deposeArchivingDelegate(cluster);
+              };
           cluster.getFaults().slowConsumer(laggard, MESSAGE_COST, FAULT_DURATION);
 
           assertGroupIsUnaffected(cluster, laggard);
+          assertCatchesUp(cluster, laggard);
+        });
+  }
+
+  /** A delegate also holds the blocks of its backlog. The manual allows it twice the retention. */
+  @Test
+  void slowApplicationOfAnArchivingDelegateStaysAMemberAndSlowsNobody() {
+    runScript(
+        cluster -> {
+          SimulatedMember laggard = selectArchivingDelegate(cluster);
+          cluster.getFaults().slowConsumer(laggard, MESSAGE_COST, FAULT_DURATION);
+
+          assertGroupIsUnaffected(cluster, laggard, 2 * RETENTION_BYTES);
           assertCatchesUp(cluster, laggard);
         });
   }
@@ -210,13 +235,16 @@ class CatchUpTest {
     return listOthers(cluster, listArchiving(cluster)).getLast();
   }
 
+  private static SimulatedMember selectArchivingDelegate(Cluster cluster) {
+    return cluster.listDelegates().reversed().stream()
+        .filter(SimulatedMember::isArchiveMember)
+        .findFirst()
+        .orElseThrow();
+  }
+
   /** Returns an archive member that is a follower. */
   private static SimulatedMember deposeArchivingDelegate(Cluster cluster) {
-    SimulatedMember member =
-        cluster.listDelegates().reversed().stream()
-            .filter(SimulatedMember::isArchiveMember)
-            .findFirst()
-            .orElseThrow();
+    SimulatedMember member = selectArchivingDelegate(cluster);
     cluster.getFaults().pause(member, Duration.ofMillis(300));
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(cluster.listDelegates()).doesNotContain(member);
@@ -231,13 +259,19 @@ class CatchUpTest {
   }
 
   private static void assertGroupIsUnaffected(Cluster cluster, SimulatedMember laggard) {
+    assertGroupIsUnaffected(cluster, laggard, MAX_RETAINED_BYTES);
+  }
+
+  private static void assertGroupIsUnaffected(
+      Cluster cluster, SimulatedMember laggard, long maxLaggardBytes) {
     List<SimulatedMember> others = listOthers(cluster, List.of(laggard));
     others.forEach(it -> it.getApplication().takeMaxLatencyNanos());
     for (int second = 1; second < FAULT_DURATION.toSeconds(); second++) {
       cluster.runFor(Duration.ofSeconds(1));
-      assertThat(cluster.listRunning())
-          .map(it -> it.getProcess().getRetainedBytes())
-          .allMatch(byteCount -> byteCount < RETENTION_BYTES / 4 * 3);
+      for (SimulatedMember member : cluster.listRunning()) {
+        assertThat(member.getProcess().getRetainedBytes())
+            .isLessThan(member.equals(laggard) ? maxLaggardBytes : MAX_RETAINED_BYTES);
+      }
     }
     assertThat(others)
         .map(it -> Duration.ofNanos(it.getApplication().takeMaxLatencyNanos()))

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 /** A full log only makes senders wait. A smaller log stands for the pins of stopped processes. */
 final class FullLogTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final String NO_SPACE_FAILURE = ".*cause=FAILED.* has no space for a record .*";
 
   /** The other nodes still have the slot in their tails, so none of them offers a snapshot. */
   @Test
@@ -52,23 +53,30 @@ final class FullLogTest {
    */
   @Test
   void logWithAThirdOfUndurableBlocksOutlastsHungDisks() {
-    assertOutlastsHungDisks(2 << 20, 100);
+    assertOutlastsHungDisks(2 << 20, 100, 3000, Duration.ofMinutes(1));
   }
 
   @Test
   @KnownIssue(
       value = "H81: the slots that are neither durable nor stable fill the log",
-      failure = "timeout of PT15S for: .*")
+      failure = NO_SPACE_FAILURE)
   void logOutlastsHungDisksForAnyNumberOfSlots() {
-    assertOutlastsHungDisks(224 << 10, 1);
+    assertOutlastsHungDisks(224 << 10, 1, 3000, Duration.ofMinutes(1));
   }
 
-  private static void assertOutlastsHungDisks(long logBytes, int messageCount) {
+  @Test
+  @KnownIssue(
+      value = "H81: beside blocks of several chunks, a delegate fails with 40% of its log unused",
+      failure = NO_SPACE_FAILURE)
+  void logWithUndurableBlocksOfSeveralChunksOutlastsHungDisks() {
+    assertOutlastsHungDisks(2 << 20, 20, 20_000, Duration.ofMinutes(2));
+  }
+
+  private static void assertOutlastsHungDisks(long logBytes, int messageCount, int messageBytes, Duration stall) {
     assertPasses(
         ClusterSettings.of(5).withHostCount(3).withArchive(new ClusterSettings.Archive(3, 1 << 30)),
         cluster -> {
           List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1, 3, 4);
-          Duration stall = Duration.ofMinutes(1);
           setLogBytes(cluster, senders.getFirst(), logBytes);
           senders.forEach(it -> it.send(new byte[10]));
           cluster.runFor(Duration.ofMillis(500));
@@ -76,11 +84,15 @@ final class FullLogTest {
           cluster.getFaults().crash(cluster.getMembers().get(2), true);
 
           for (int index = 0; index < messageCount; index++) {
-            senders.forEach(it -> it.send(new byte[3000]));
+            senders.forEach(it -> it.send(new byte[messageBytes]));
             cluster.runFor(Duration.ofMillis(1));
           }
           cluster.runFor(stall);
 
+          assertThat(senders)
+              .filteredOn(it -> !it.isRunning())
+              .map(it -> it.getApplication().getTermination())
+              .isEmpty();
           awaitAcceptance(cluster, senders, messageCount + 1);
         });
   }
