@@ -72,7 +72,8 @@ final class FullLogTest {
     assertOutlastsHungDisks(2 << 20, 20, 20_000, Duration.ofMinutes(2));
   }
 
-  private static void assertOutlastsHungDisks(long logBytes, int messageCount, int messageBytes, Duration stall) {
+  private static void assertOutlastsHungDisks(
+      long logBytes, int messageCount, int messageBytes, Duration stall) {
     assertPasses(
         ClusterSettings.of(5).withHostCount(3).withArchive(new ClusterSettings.Archive(3, 1 << 30)),
         cluster -> {
