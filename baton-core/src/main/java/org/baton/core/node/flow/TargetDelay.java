@@ -101,7 +101,7 @@ final class TargetDelay {
   private void evaluateMeasurement(long window) {
     long cycleNanos = (long) Math.min(outstandingCostNanos / releasedCost, (double) MAX_NANOS);
     if (isProbing()) {
-      if (releasedCost >= 2 * probeWindow && measuredNanos >= 2 * delayNanos) {
+      if (releasedCost >= 2 * probeWindow && measuredNanos >= 2 * Window.MIN_DELAY_NANOS) {
         long baseNanos = 2 * cycleNanos - cycleBeforeProbeNanos;
         long estimateNanos = Math.min(MAX_BASE_DIVISOR * baseNanos, HEADROOM_FACTOR * cycleNanos);
         // The halved window has shown that a little more than itself suffices.
@@ -130,7 +130,7 @@ final class TargetDelay {
         isProbing() && estimateNanos > 2 * delayNanos && 4 * cycleBeforeProbeNanos > 5 * delayNanos;
     long maxNanos = Math.max(lastEstimateNanos, isObvious ? 2 * cycleBeforeProbeNanos : delayNanos);
     long nanos = Math.max(Math.min(estimateNanos, maxNanos), minNanos);
-    boolean isSettled = 4 * nanos > 3 * delayNanos && estimateNanos <= nanos;
+    boolean isSettled = 4 * nanos > 3 * delayNanos && estimateNanos <= delayNanos;
     delaysBeforeProbe =
         isProbing() && isSettled ? DELAYS_BETWEEN_PROBES : DELAYS_BEFORE_FIRST_PROBE;
     delayNanos = nanos;
