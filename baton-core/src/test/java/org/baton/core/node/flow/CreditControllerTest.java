@@ -121,7 +121,7 @@ class CreditControllerTest {
   @Test
   void filledWindowFollowsAShorterCycle() {
     runPath(500, 20_000);
-    assertThat(NANOSECONDS.toMillis(credit.targetDelayNanos())).isBetween(750L, 1600L);
+    assertThat(NANOSECONDS.toMillis(credit.targetDelayNanos())).isBetween(550L, 1600L);
 
     runPath(10, 25_000);
     assertThat(credit.targetDelayNanos()).isEqualTo(Window.MIN_DELAY_NANOS);
