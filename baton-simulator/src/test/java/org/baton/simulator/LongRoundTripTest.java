@@ -78,7 +78,7 @@ final class LongRoundTripTest {
               + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
   void removesACrashWithin5SecondsIfTheLeaderCrashesMeanwhile() {
     runScript(
-        300,
+        500,
         cluster -> crashTwoMembers(cluster, Duration.ofMillis(1500), Scripts.getLeader(cluster)));
   }
 
