@@ -42,7 +42,8 @@ final class ScenarioApplication implements Application {
   }
 
   /**
-   * Sets the identity, which is known only after the callbacks may have started. A member that joins after a restart gets no {@link #onRestart}, and asks for its generation.
+   * Sets the identity, which is known only after the callbacks may have started. A member that
+   * joins after a restart gets no {@link #onRestart}, and asks for its generation.
    */
   void setSelf(Peer peer, LongSupplier memberGeneration) {
     currentGeneration = memberGeneration;
