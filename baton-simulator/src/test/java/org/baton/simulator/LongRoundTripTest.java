@@ -71,11 +71,6 @@ final class LongRoundTripTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "O1: an election interrupts the removal, and takes a second and three round trips",
-      failure =
-          "\\[violations with seed 1\\] Expecting empty but was: "
-              + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
   void removesACrashWithin5SecondsIfTheLeaderCrashesMeanwhile() {
     runScript(
         500,
