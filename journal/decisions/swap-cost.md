@@ -83,3 +83,32 @@ Wrong guesses:
 - **Safepoints and the metaspace.** No swap caused a full collection, or any safepoint but young collections. A jar allocates enough to bring a follower's
   next young collection forward, which takes 5 to 10 ms.
 - **The trial and the switch.** No run was resent and at most one block repaired in six swaps. Built-in modules, which have the same trial, added 0 to 12 ms.
+
+### Result
+
+An idle 32-core machine, 40 members on 4 hosts, 300,000 FIX messages/s of 395 B, compressed 2.9 times, with Poisson arrivals. Runs of 33 s alternated, without control runs.
+"Without" is the same commit without the four changes above, and without [the shorter collections and the earlier compilation](member-jvm.md#a-delegates-young-collections). It has only two runs.
+The hypervisor delayed the first pair of runs by 161 and 87 CPU-seconds, and the others by under 1. Figures are the worst member's p99 in ms.
+
+| | Without | With |
+| --- | --- | --- |
+| A second before the swaps | 19 to 31, 11 to 20 | 11 to 16, 8 to 11, 7 to 12 |
+| Detector from a jar | 83, 122 | 29, 14, 15 |
+| Order from a jar | 131, 62 | 20, 13, 11 |
+| Multicast from a jar | 114, 22 | 23, 12, 12 |
+| Three built-in modules | 27 to 29, 17 to 39 | 13 to 16, 10 to 11, 9 to 15 |
+
+So a jar adds 2 to 6 ms on a quiet machine, and the goal of 2 ms is missed. A member still spends about 100 ms of CPU time on a jar, half of it in the compilers.
+
+### Idle scheduling, not adopted
+
+On 16 cores that were 80% busy, twelve jars in one run took turns with three policies for the loading threads and the compilers. The p99 without a swap was 20 to 26 ms.
+
+| Policy | p99 in a swap's window, ms |
+| --- | --- |
+| Normal, and the compilers at nice 7 | 84 (the first jar), 34, 49, 37 |
+| `SCHED_BATCH` at nice 7, with a slice of 6 ms | 55, 58, 48, 39 |
+| `SCHED_IDLE` | 28, 27, 32, 44 |
+
+`SCHED_IDLE` hides most of the rest, but a thread without privileges cannot leave it. On a saturated host it gets 0.3% of a core, and a safepoint waits for it. We reasoned that this
+would stall a member in just the overload where it hurts most, and did not test it.

@@ -140,3 +140,21 @@ On real processes the rest was CPU time:
 - **Mapping the log took 40 ms of CPU time during the takeover.** No block was decompressed until it ended, probably because starting a thread waits for the lock of the address space. The standby now maps the log beforehand.
 
 The takeover itself, which builds the node's modules and restores them, takes 10 to 12 ms.
+
+### What still stands in the way
+
+One run of `host_faults.json` on an idle 32-core machine, with all of these changes. The p99 without faults was 11 to 16 ms.
+
+| Event | Stall, ms | Release 0.3.0 | Limit |
+| --- | --- | --- | --- |
+| A delegate is paused | 445 | 450 to 510 | 150 |
+| The leader is paused | 284 | 330 to 390 | 150 |
+| An archive member is paused | 63 | | 150 |
+| A delegate is killed | 97 | 110 to 310 | 50 |
+| The leader is killed | 172 | 210 to 450 | 75 |
+| The leader leaves | 132 | 130 to 220 | 25 |
+| The leader's host is killed in a swap | 158 | 150 to 170 | 100 |
+| Ten members rejoin | 65 | 200 to 450 | 50 |
+
+We had profiled at 100,000 messages/s, where a paused delegate cost 219 ms even before the last two changes, and the simulator charges nothing for decompression. Both hid what grows with the rate.
+The takeover itself took 9 to 14 ms here too, so the rest is the successor's catch-up. Its node sends nothing until it has executed its own term, which lies behind the whole backlog.
