@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.View;
+import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.ProgressCheck;
@@ -274,6 +275,39 @@ final class DelegateTest {
         });
   }
 
+  /** A worker has written the block into the log, and only that node has it afterwards. */
+  @Test
+  void successorHasTheBlockForWhichItsPredecessorVoted() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(6).withHostCount(3).withArchive(new ClusterSettings.Archive(3, 1 << 20)),
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster.getWorkload().stop();
+          cluster.runFor(PAUSE);
+          List<SimulatedMember> writers = SharedMemoryScripts.listMembers(cluster, 0, 3);
+          SimulatedMember voter = cluster.getMembers().get(1);
+          SimulatedMember laggard = cluster.getMembers().get(2);
+          long index = voter.getStatus().orderedIndex() + 1;
+          // A slot that is not durable does not become stable, so no snapshot replaces its block.
+          cluster.getMembers().forEach(it -> cluster.getFaults().hangDisk(it, PAUSE.multipliedBy(2)));
+          dropBlocks(cluster, List.of(laggard));
+          writers.getFirst().send(new byte[100]);
+          cluster.runFor(Duration.ofMillis(50));
+
+          dropBlocks(cluster, List.of(voter, laggard));
+          cluster.getFaults().pause(voter, Duration.ofMillis(300));
+          cluster.runFor(Duration.ofMillis(400));
+          writers.forEach(it -> cluster.getFaults().crash(it, true));
+          dropBlocks(cluster, List.of());
+
+          Scripts.awaitCondition(
+              cluster, () -> laggard.getApplication().getLastIndex() == index, TIMEOUT);
+          assertThat(cluster.listDelegates()).doesNotContain(voter);
+          assertThat(cluster.sumCounter("node_skips")).isZero();
+        });
+  }
+
   @Test
   void successorKeepsThePromise() {
     assertPasses(6, 3, TakeoverScripts::deposeAfterPromise);
@@ -286,6 +320,19 @@ final class DelegateTest {
 
   private static void assertPasses(int memberCount, int hostCount, Consumer<Cluster> script) {
     Scripts.assertPasses(1, ClusterSettings.of(memberCount).withHostCount(hostCount), script);
+  }
+
+  private static void dropBlocks(Cluster cluster, List<SimulatedMember> receivers) {
+    List<String> hosts = receivers.stream().map(it -> it.getSelf().host()).toList();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setInterceptor(
+            frame ->
+                frame.priority() == Network.Priority.BULK
+                        && hosts.contains(frame.destination().host())
+                    ? Scripts.dropFrame(frame)
+                    : frame);
   }
 
   private static Duration measureMaxLatency(Cluster cluster, SimulatedMember delegate, Stop stop) {

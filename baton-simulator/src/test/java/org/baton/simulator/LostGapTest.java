@@ -82,7 +82,7 @@ final class LostGapTest {
         ClusterSettings.of(9)
             .withBuffers(2 << 20, 256 << 20)
             .withArchive(new ClusterSettings.Archive(3, 64 << 20));
-    new Simulation(1, settings, null)
+    var outcome = new Simulation(1, settings, null)
         .run(
             cluster -> {
               List<SimulatedMember> laggards = createBacklogs(cluster);
@@ -94,6 +94,10 @@ final class LostGapTest {
               laggards.stream().filter(it -> !it.isRunning()).forEach(evicted::add);
             });
 
+    assertThat(outcome.violations()).isEmpty();
+    assertThat(evicted)
+        .map(it -> it.getApplication().getTermination().detail())
+        .allMatch("no member retains its next message"::equals);
     assertThat(evicted).as("evicted laggards").isEmpty();
   }
 

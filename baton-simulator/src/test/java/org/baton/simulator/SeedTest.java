@@ -56,7 +56,8 @@ final class SeedTest {
     "4062, true",
     "17028, true",
     "3010106, false",
-    "3013056, false"
+    "3013056, false",
+    "5104127, false"
   })
   void furtherSampleSeedPasses(long seed, boolean hasArchive) {
     assertSeedPasses(seed, 0, hasArchive);
