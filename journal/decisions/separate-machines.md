@@ -133,7 +133,7 @@ member has the view, simulated with an archive and `grid`; the steps are cumulat
 | | Then 50 members | 5.45, 4.0 | Not run | 2.15, 2.2 |
 
 The smaller view shows no gain by itself at 400. On 400 real machines with both changes (366e7e1), every invariant held, and
-the leader was removed in 2.7 s while the group was overloaded. [Performance](../../docs/performance.md) has that run.
+the leader was removed in 2.7 s while the group was overloaded. [The figures of 0.1.0](figures-of-earlier-releases.md#separate-machines) have that run.
 
 Two runs on different sets of 40 machines, at a5cfd66 and bc485a9, held every invariant too. Their p99 was 92 and 151 ms with the
 default modules, and 104 and 393 ms under `grid`. They reached 62 and 61% of the relay's bytes.

@@ -13,7 +13,7 @@ tiny, and nothing measured progress under load. All figures below are single det
 | A frame, on each side | 15 µs | 10 to 30 µs in [order-overlay](order-overlay.md) |
 | A byte, on each side | 1 ns | Estimated from 1.75 CPU-s per million deliveries of 782 B |
 | A handshake, on each side | 3 ms, on a thread of its own | 800 in 1.3 to 3.6 s, in [transport-connections](transport-connections.md) |
-| A delivery | 200 ns | 140 to 200 ns in `docs/performance.md` |
+| A delivery | 200 ns | 140 to 200 ns in [release 0.1.0](figures-of-earlier-releases.md#what-limits-it) |
 | A host | 8 cores of speed 0.5 to 1, link 122 MB/s, disk 300 MB/s | The relay on 40 machines; synced writes on the 32-core machine |
 
 A connection has one 32 KiB segment on its two links at a time, which shares them evenly, and stops at 2 MiB unread.

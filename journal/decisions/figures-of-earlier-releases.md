@@ -1,0 +1,166 @@
+# Figures of earlier releases
+
+These figures were in [Performance](../../docs/performance.md) until 0.4.0. That page keeps the old ones that nothing has replaced:
+1,000 machines, the other systems, and memory over many swaps.
+
+## Development builds of 0.4.0, before the short path
+
+Single runs on 32 cores, with TLS, the archive and FIX payloads.
+
+| Scenario | Result |
+| --- | --- |
+| `four_hosts` | The full 300,000/s, with every invariant. Its p50 is 32 ms, and the worst swap adds 406 ms to the p99, against 2 |
+| `starved_hosts` | The full rate, with a p99 of 72 ms during the faults and 60 ms outside. The starved leader is replaced in 0.6 s |
+| `overload` | Goodput falls to 67% of its peak, against the file's 70% |
+| The even split of `faults_at_peak`, three runs | Sends resume after 7.6 to 10.5 s, against 2. Release 0.3.0 took 7.7 to 8.9 s |
+
+## Release 0.3.0
+
+Both measurements use 32 cores, TLS, the archive, and FIX payloads of 395 B that compress 3 times. No other figure has been measured again.
+
+One run of `one_machine_400` kept every invariant, and evicted no healthy member. It delivered 182,000 of 300,000 messages/s, with a p99 of 59 s,
+and refused 1.1% of the sends. Swaps took 1.4 to 2.2 s.
+
+`bin/baton benchmark --members 16 --members-per-host 4 --payload fix --rate 300000`, three alternating runs:
+
+| | p50, ms | p99, ms | CPU-s per million deliveries |
+| --- | --- | --- | --- |
+| 0.2.0 | 9.4, 10.3, 14.8 | 16.6, 18.5, 30.7 | 1.85 to 2.15 |
+| 0.3.0 | 13.6, 14.2, 15.5 | 22.4, 22.7, 25.8 | 1.91 to 1.95 |
+
+## Development builds of 0.2.0
+
+Each row is one run of `bin/baton scenario run` on the named commit, with TLS, the archive and FIX payloads.
+
+| Scenario | Commit | Result |
+| --- | --- | --- |
+| `market_open_400`, 40 eight-core machines with up to 31% steal time | 2f89b18 | Every invariant, swap and eviction limit holds, and the longest gap is 253 ms. The burst of 650,000/s gets 303,000 to 551,000/s. p99 outside it is 868 ms, against 80 |
+| `slow_hosts`, 32 cores | 5596bb2 | Fails: one slow host does not catch up before the end, and another is evicted |
+| Half of `one_machine_400` on 16 cores, without events | [dense-machines](dense-machines.md) | Reaches 300,000/s after 26 s, and then has a p99 of 290 to 350 ms, against 100 |
+
+`bin/baton benchmark --members 16 --payload fix --rate 300000`, three alternating runs on 32 cores:
+
+| | p50, ms | p99, ms | p99 to acceptance, ms | CPU-s per million deliveries |
+| --- | --- | --- | --- | --- |
+| 0.1.0, which delivers before the sync | 4.3 to 4.7 | 10.0 to 10.3 | 15.5 to 17.0 | 4.5 to 4.6 |
+| 552793c | 11.5 to 12.6 | 22.2 to 23.9 | 20.7 to 23.5 | 4.5 to 4.6 |
+
+## Release 0.1.0
+
+All following figures are of release 0.1.0, and have not been measured again.
+
+- All machines are virtual, and share their hosts. Latencies near saturation vary severalfold between runs.
+- Runs use TLS, three archive members and Zipf senders, unless stated. Every invariant held, unless stated.
+- *FIX* payloads have a mean of 395 B, and compress 2.8 to 3.1 times. *Random* ones have 782 B, and do not compress.
+- Latency runs from the scheduled send time to delivery, so it includes any wait for backpressure.
+
+### Separate machines
+
+One member per two-core machine, started as in [scenarios](../../docs/scenarios.md#several-machines). Their network is a tunnel that
+itself takes about 0.6 cores, and their speeds differ up to twofold. Each column is one run of
+`scenarios/machines_400.json`, while one member's metrics and page were polled every second.
+Latencies are the median over seconds and members, with the worst member of each second in parentheses.
+
+| FIX | Target | 40 machines, at commit 5d4aa3d | 400 machines, at commit 366e7e1 |
+| --- | --- | --- | --- |
+| 300,000/s, default modules: p50 | | 33 ms | 69 ms |
+| p99 | 80 ms | 63 (91) ms | 123 (183) ms |
+| 300,000/s under `grid`, with four swaps: p99 | 80 ms | 85 (117) ms | 459 (799) ms |
+| Duration of five swaps at that rate | 2 s | 0.3 to 0.5 s | 0.9 to 1.3 s |
+| What the worst swap adds to the p99 of a control run | 5 ms | Nothing measurable; 497 ms on another set of machines | No control run |
+| Delivered during 10 s of 600,000/s, under `grid` | All | 385,000/s | 330,000/s |
+| The backlog of that burst | None | Cleared after about 30 s | Remained after 40 s |
+| Worst member's p99 outside the burst, with that backlog | 80 ms | 7.8 s | 28 s |
+| Duration of two swaps during that overload | 2 s | 1.3, 1.4 s | 1.3, 3.4 s |
+| Removal of a leader that falls silent in the last swap | 5 s | 3.2 s | 2.7 s |
+| Exit code | 0 | 3 | 3 |
+
+The *relay* is a C program that forwards bytes down eight TCP trees, and does nothing else.
+
+| Random, saturated, uniform senders | Relay | Baton | Share; the target is 70% |
+| --- | --- | --- | --- |
+| 40 machines, at commit 5d4aa3d | 162 MB/s | 110,000/s, 86 MB/s | 53% |
+| 400 machines, at commit cecd979 | 115 MB/s | 108,000/s, 84 MB/s | 73% |
+| 1,000 machines, at commit b78719f | 51 MB/s | 48,000/s, 37 MB/s | 73% |
+
+A run with faults has a 5 ms round trip, 0.05% loss, 1 s pauses of a quarter of the members in a detector swap, a partition of a tenth, and
+one machine's power loss. Every invariant held at 300,000 FIX messages/s offered. The worst member's p99 was 524 ms on 400 machines (cecd979), and 6.4 s on 40 (5d4aa3d).
+Only on 400 was the power loss aimed at a swap, and only there did the partitioned members rejoin.
+
+#### Growth with the group
+
+| Median member | 40 machines | 400 machines | 1,000 machines |
+| --- | --- | --- | --- |
+| Cores, and FIX messages/s | 2, 300,000 | 2, 300,000 | 1, 50,000 |
+| p50 and p99, ms | 33, 63 | 69, 123 | 122, 220 |
+| Idle time of the machine | 26% | 42% | 58% |
+| Resident memory, with retained blocks | 286 MB | 300 MB | 272 MB |
+| Sockets | 83 | 109, in an earlier run | 94; up to 2,256 |
+
+A member's data traffic does not depend on the size of the group. On paper, the coordinators rule out 10,000 members. Each
+would receive 25,000 reports a second, and a new one would need 10,000 handshakes. The timeout for a stalled log grows by
+1 ms per member, which alone would exceed the 5 s for a removal. Reports and elections would need a tree.
+
+### One machine
+
+32 AMD EPYC cores and 128 GiB, with one process per member. A cell has the worst member of three runs: with the file's
+seed, `--seed 2` and `--seed 3`. The hypervisor stole 5 to 13% of the first, and none of the others. `one_machine_400` ran once.
+
+```sh
+bin/baton scenario run scenarios/tcp_32.json --output-directory /tmp/tcp_32
+```
+
+| Scenario | Offered | Delivered, thousand/s | p50, ms | p99, ms | Exit codes |
+| --- | --- | --- | --- | --- | --- |
+| `tcp_32`: 32 members, no archive | 300,000/s, random | 288, 300, 300 | 367, 18, 15 | 5,600, 60, 39 | 3, 3, 3 |
+| `one_machine_400`: 400 members as 8 hosts | 300,000/s, FIX | 131 | 7,600 | 68,000 | 3 |
+| `detector_storm`: 100 members | 30,000/s, FIX | 30, 30, 30 | 174, 54, 54 | 468, 93, 91 | 3, 0, 3 |
+| `faults_at_peak`: 32 members, 9 s without a majority | 300,000/s, FIX | 265, 274, 276 | 558, 510, 535 | 3,900, 3,300, 4,400 | 3, 3, 3 |
+
+| Scenario | Missed limits |
+| --- | --- |
+| `tcp_32` | A p99 of 25 ms. The worst swap adds 6,300, 61 and 63 ms to the p99, against 5, and 312, 21 and 11 ms to the longest gap, against 10 |
+| `one_machine_400` | The rate, and so the limits on latency and refusals. Swaps take up to 3.8 s, against 2 |
+| `detector_storm` | A p99 of 100 ms on every member within 5 s of each fault |
+| `faults_at_peak` | That recovery time, and no refusals. Sends resume 5.4 to 5.7 s after an even partition, against 2. Joins take 12 s, against 10; in the first run, one joiner never met the p99. Stalls are 121 and 231 ms against 100, and 380 against 250; a backlog made the other six unmeasurable |
+
+Those runs are from commit 6dacce9. Commit 112b2c2, which changes the limits on handler time, has one run of each without steal time.
+They were not alternated with the others, so they show no gain. Every invariant held.
+
+| Scenario | Delivered, thousand/s | p99, ms | Exit code |
+| --- | --- | --- | --- |
+| `tcp_32` | 300 | 23 | 3 |
+| `one_machine_400` | 162 | 61,000 | 3 |
+| `detector_storm` | 30 | 94 | 0 |
+| `faults_at_peak` | 276 | 2,300 | 3 |
+
+With heavy steal time, `tcp_32` falls behind: its p99 reached 16 s ([comparisons](comparisons.md)).
+
+### What limits it
+
+| Setting | Roofline | Baton | The difference |
+| --- | --- | --- | --- |
+| TCP on one machine | The relay: 0.7 CPU-s per million deliveries | 1.75 at 32 members; the target is 1.0 | Wake-ups for slots and votes, checksums, and the callback, which checks each payload. The protocol thread spends 63% of its time in the kernel |
+| 400 members on 32 cores | 300,000/s leave 0.27 CPU-s per million | 0.41 to 0.56 | Every member runs the protocol, which takes 11 to 13 cores. A delivery takes another 140 to 200 ns |
+| Two-core machines | The relay's bytes would carry about 900,000 FIX messages/s | 330,000 to 390,000 | CPU time for the tunnel, decompression and TLS. The slowest machines pace the group |
+
+At 50,000 random messages/s, 32 members had a p99 of 13 to 17 ms on an earlier commit, against a target of 2.5 ms.
+
+The profiles and the attempts are in `wake-up-cost.md`, `dense-machines.md`,
+`separate-machines.md` and `swap-cost.md`.
+
+### Time to acceptance
+
+```sh
+bin/baton benchmark --members 24 --members-per-host 8 --rate 300000 --payload fix --warm-up 6 --output-directory /tmp/archive
+```
+
+With three archive members on one disk of an idle 32-core machine, p99 was 10 to 12 ms to delivery and
+17 to 22 ms to acceptance, in three runs. The target is 1.5 times the former.
+
+### Operations
+
+| Operation | Cost | Method |
+| --- | --- | --- |
+| `baton status`, in total | 0.54 to 0.68 s; 1.1 to 1.7 s until its [cache](../../docs/installation.md#the-start-up-cache) exists | 12 calls from an eight-core machine, during the run on 400 machines |
+| Largest latency at another member during a graceful leave | 10 to 20 ms; 30 to 74 ms if the leader leaves | A small local group ([member-daemon](member-daemon.md)) under light load |
