@@ -290,7 +290,9 @@ final class DelegateTest {
           SimulatedMember laggard = cluster.getMembers().get(2);
           long index = voter.getStatus().orderedIndex() + 1;
           // A slot that is not durable does not become stable, so no snapshot replaces its block.
-          cluster.getMembers().forEach(it -> cluster.getFaults().hangDisk(it, PAUSE.multipliedBy(2)));
+          cluster
+              .getMembers()
+              .forEach(it -> cluster.getFaults().hangDisk(it, PAUSE.multipliedBy(2)));
           dropBlocks(cluster, List.of(laggard));
           writers.getFirst().send(new byte[100]);
           cluster.runFor(Duration.ofMillis(50));

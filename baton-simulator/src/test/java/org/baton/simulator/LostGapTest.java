@@ -82,17 +82,18 @@ final class LostGapTest {
         ClusterSettings.of(9)
             .withBuffers(2 << 20, 256 << 20)
             .withArchive(new ClusterSettings.Archive(3, 64 << 20));
-    var outcome = new Simulation(1, settings, null)
-        .run(
-            cluster -> {
-              List<SimulatedMember> laggards = createBacklogs(cluster);
-              cluster.getMembers().stream()
-                  .filter(SimulatedMember::isArchiveMember)
-                  .toList()
-                  .forEach(it -> cluster.getFaults().crash(it, true));
-              cluster.runFor(Duration.ofSeconds(40));
-              laggards.stream().filter(it -> !it.isRunning()).forEach(evicted::add);
-            });
+    var outcome =
+        new Simulation(1, settings, null)
+            .run(
+                cluster -> {
+                  List<SimulatedMember> laggards = createBacklogs(cluster);
+                  cluster.getMembers().stream()
+                      .filter(SimulatedMember::isArchiveMember)
+                      .toList()
+                      .forEach(it -> cluster.getFaults().crash(it, true));
+                  cluster.runFor(Duration.ofSeconds(40));
+                  laggards.stream().filter(it -> !it.isRunning()).forEach(evicted::add);
+                });
 
     assertThat(outcome.violations()).isEmpty();
     assertThat(evicted)
