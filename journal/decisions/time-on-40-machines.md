@@ -80,3 +80,7 @@ The median machine computed on 2.5 cores (protocol 0.85 with its polling, callba
 The last hosts of the stages (2, 6, 36 and 39) were four of the seven with the most steal time.
 
 The seven swaps changed the worst member's p99 in their windows by −54, +56, −6, −176, +23, +33 and −3,528 ms against the control run. The machines' noise exceeds what a swap costs.
+
+## With deferred decisions and a smaller window
+
+The question: in the market open above, a window of up to 169 MB made eleven hosts' members read the history, and the archives then sent 100 to 210 MB/s each. Does a cap of 86 MB avoid that, and do fewer decision frames shorten the path?
