@@ -90,9 +90,13 @@ Control frames already have their own connection, and are written and dispatched
 
 With 40 members, 800,000 messages/s were not sustained at first, although a quarter of the CPUs was idle. A profile of an overload of six members showed a fifth of the protocol threads' time in zstd again.
 We guessed that the log was short, which turns the workers off. Counters showed that it never was. The cause was the **renewal** of old blocks, which decompresses them again:
-blocks stay in the log until they are stable, and from about 850,000 messages/s that span exceeded half of the log. Each delegate then renewed 100 to 200 MB in a second, and its other work fell by a quarter.
+blocks stay in the log until they are stable, and in that overload, at 870,000 messages/s, their span exceeded half of the log. Each delegate then renewed 100 to 200 MB in a second, and its other work fell by a quarter.
 A renewal is for a block that waits, so it now starts only when the oldest block has stayed the same for two ticks, or the log is short.
 The simulator did not reproduce this: a lane that lags there becomes a leaf, and stops writing. No test covers the new condition.
+
+With all changes of the same day, six members on three hosts then held 1,050,000 messages/s from uniform senders, with a p50 of 9.4 ms and a p99 of 33, on 11 of 16 CPUs (one run).
+That run switched between the old and the new condition, and showed no difference: without an overload, almost nothing is renewed. The condition's gain in an overload is therefore **not measured**,
+and neither is the highest rate of 40 members since. The six members' workers took 3.5 cores, and each protocol thread 0.9, polling included.
 
 ## What did not help
 
