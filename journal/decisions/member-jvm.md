@@ -125,9 +125,9 @@ in C1 for over a minute, and the training run had a delegate for only 1.5 s.
 
 | `Tier2InvokeNotifyFreqLog` | Samples of the protocol thread in C1 code | C2 in a follower, for each jar |
 | --- | --- | --- |
-| 16 | 26% (one delegate, at a lower slot rate) | None above the noise |
+| 16 | 22% (one delegate, at a lower slot rate) | None above the noise |
 | 11, the default | 11 to 12% | 33 to 60 ms |
-| 13, and a trained leader (chosen) | 13 to 15% | 6 to 54 ms |
+| 13, and a trained leader (chosen) | 13 to 16% | 6 to 54 ms |
 
 Crowded machines keep 16. Transparent huge pages changed no pause.
 
@@ -135,5 +135,5 @@ Crowded machines keep 16. Transparent huge pages changed no pause.
 
 Once slots were self-clocked, 20 processes on 16 cores took 73 to 83 s to start instead of 24. The warm-up's three delegates ran at nice -5, and the compilers at 7, so 65% of
 their time was in the interpreter. The JVM also drops a queued compilation whose method has not run for 50 ms, so the warm-up ended with the node's code not compiled: a successor
-compiled 660 methods in its first 400 ms. The warm-up's members now have the compilers' priority, and run 250 small rounds besides the large ones. The start then took 50 s on a busier machine,
-the interpreter 20% of the time, and a successor compiled 46 methods in its first 200 ms.
+compiled 660 methods in its first 400 ms. The warm-up's members now have the compilers' priority, and run 250 small rounds besides the large ones. In a run with nice 10 instead of 7, the start took 50 s on a busy machine,
+the interpreter 20% of the time, and a successor compiled 46 methods in its first 200 ms. 40 processes start in 30 s on 32 idle cores.

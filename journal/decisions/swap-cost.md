@@ -61,7 +61,7 @@ With `four_hosts.json`, a jar still added 120 to 230 ms to the p99. The protocol
 the same 300 ms, and so took every core from the live traffic.
 
 The profiles below are from async-profiler, with 20 members on 4 hosts and 16 cores of a machine whose other cores were busy. CPU times there are up to twice
-those of an idle machine, and the profiler itself raised the p99 from 35 to 90 ms in one pair of runs, so we used them for CPU time only.
+those of an idle machine, and vary between runs, so the effects below are rough. Each is from one run before and one after.
 
 | A follower's CPU time for the first jar, ms | Before |
 | --- | --- |
@@ -72,10 +72,10 @@ those of an idle machine, and the profiler itself raised the p99 from 35 to 90 m
 
 | Change | Effect by itself |
 | --- | --- |
-| Rewrite only the methods whose bytes may hold a backward jump | Defining took 34 to 38 ms instead of 43 to 61, and C1 35 to 42 instead of 30 to 69 |
+| Rewrite only the methods whose bytes may hold a backward jump | Defining took 34 to 40 ms instead of 43 to 61, and C1 35 to 42 instead of 30 to 69 |
 | The members of a host start one after another, within 400 ms | Not measured by itself. The bound keeps the leader's waiver, at 500 ms, from overtaking a healthy member |
 | The leader orders a phase's approvals together | Three changes of the state instead of one plus two for each node. A follower's protocol thread took 12 to 26 ms instead of 36 to 42 |
-| `Baton.warmUp` swaps in a jar | The first jar costs what later ones do. A jar with one small module left counters just below the compilers' thresholds, which the real swap then crossed, so it has all built-in modules |
+| `Baton.warmUp` swaps in a jar | Not measured by itself. With one small module in that jar, the real swap still compiled the class file library, so it has all built-in modules |
 
 Wrong guesses:
 
@@ -98,7 +98,7 @@ The hypervisor delayed the first pair of runs by 161 and 87 CPU-seconds, and the
 | Multicast from a jar | 114, 22 | 23, 12, 12 |
 | Three built-in modules | 27 to 29, 17 to 39 | 13 to 16, 10 to 11, 9 to 15 |
 
-So a jar adds 2 to 6 ms on a quiet machine, and the goal of 2 ms is missed. A member still spends about 100 ms of CPU time on a jar, half of it in the compilers.
+So a jar adds 2 to 6 ms on a quiet machine, and the goal of 2 ms is missed. In the last profile, a follower still spent 90 to 180 ms of CPU time on a jar, up to half of it in the compilers.
 
 ### Idle scheduling, not adopted
 

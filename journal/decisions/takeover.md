@@ -156,5 +156,6 @@ One run of `host_faults.json` on an idle 32-core machine, with all of these chan
 | The leader's host is killed in a swap | 158 | 150 to 170 | 100 |
 | Ten members rejoin | 65 | 200 to 450 | 50 |
 
-We had profiled at 100,000 messages/s, where a paused delegate cost 219 ms even before the last two changes, and the simulator charges nothing for decompression. Both hid what grows with the rate.
 The takeover itself took 9 to 14 ms here too, so the rest is the successor's catch-up. Its node sends nothing until it has executed its own term, which lies behind the whole backlog.
+We have not found why that takes 300 ms. With 8 members on 4 hosts and the same rate, a profiled run had a p99 of 169 ms in the second of a delegate's pause, against 392 here. Its successor
+caught up within 100 ms, with the protocol thread 80% busy in ordinary work, and one checkpoint was throttled. The next step is a profile of the full scenario.
