@@ -38,7 +38,8 @@ import org.junit.jupiter.api.io.TempDir;
 class OpenRunStressTest {
   private static final long SENDER_ID = 3;
   private static final int THREAD_COUNT = 2;
-  private static final UnpooledByteBufAllocator HEAP_ALLOCATOR = new UnpooledByteBufAllocator(false);
+  private static final UnpooledByteBufAllocator HEAP_ALLOCATOR =
+      new UnpooledByteBufAllocator(false);
   private static final int MESSAGES_PER_THREAD = 200_000;
 
   /** A message that waits for credit extends no run. */
