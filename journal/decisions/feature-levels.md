@@ -78,6 +78,26 @@ Mistakes on the way:
 - The schema had missed the requests of `FileTransfer`, whose codec gets its class as an argument.
 - The scenario runner took a member that joins after a restart for one of generation 1, and so never saw a stable view.
 
+## Two real builds
+
+The later build was this one with the patches of `NextRelease`: a field in each slot, and one in the state that a swap sets. Neither asks for the level.
+We ran `scenarios/rolling_upgrade.json` once, shortened and with 6 members on 3 hosts, on 16 cores of one AMD EPYC: 300,000 FIX messages/s of 395 bytes, compressed 3.0 times, without an AOT cache.
+Every invariant held, and no send was refused. Each window lasts 5 s beyond its event, so neighbors overlap.
+
+| Event | Highest latency of another member, ms | Over the earlier p99, ms |
+| --- | --- | --- |
+| Two hosts go to the new build | 46 | 37 |
+| A swap while mixed; its window reaches the crash | 78 | 63 |
+| The leader is killed while mixed | 85 | 48 |
+| One host goes back | 66 | 30 |
+| The last two hosts, with the leader | 116 | 79 |
+| Finalize | 41 | 2 |
+| A swap at level 2 | 1,102 | 1,085 |
+
+The goal was 50 ms, and the limit 250. The last row misses both. It came 4 s after that swap had completed, as the load ended: a delegate had a full collection of 100 ms for
+`Metadata GC Threshold`, and its successor one of 70 ms just after the takeover. We did not find out why that cost a second. A run with 10 members went through the same steps, but was stopped before its check.
+The file's own size, 20 members, was not run.
+
 ## Drain and the archive's size
 
 Both are policy on top of one replicated list. A drained node counts as one whose module has failed, and its members are the last candidates for an archive.
