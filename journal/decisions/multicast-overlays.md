@@ -99,3 +99,20 @@ Hosts of several members now relay unless they lead, and a sender compresses a r
 
 `mesh` has no relays. Its senders use their own lane up to an allowance, and spread the rest over all writers by the bytes that they have sent to each.
 Choosing by the lanes' observed load was rejected on paper: in an overload that feedback is 100 ms old, and all senders would flee a lane together.
+
+## Goodput beside a slow link, after the shorter slots
+
+`ScaledOverloadTest` throttles one of six simulated hosts to a tenth of its link during a burst, and expects the lowest rate to reach 70% of the highest. Eight of its nine seeds now miss that, with 56 to 69%.
+Seeds 1, 2 and 4 had 71, 72 and 68% before the work on latency, and have 66, 66 and 62%.
+
+The lowest rate comes 3 to 5 s after the link has recovered. The links then carry about 12 MB/s more than the deliveries explain, which is that host's capacity. No member reads the history, and almost no block is repaired,
+so we infer that the writers are draining their queues to it. The highest rate is reached while it takes almost nothing.
+
+| Experiment | Result |
+| --- | --- |
+| No [own lane](codec-workers.md#the-own-lane) | The same in three of four seeds |
+| A quarter of the repair budget | The same in four of four |
+| A fixed target delay of 140 ms | Four of five seeds miss |
+| A batch interval of at least 8 ms. The overload has 150 to 400 slots a second, against about 110 before | Four of nine miss, seed 1 still with 66% |
+
+So the shorter interval explains a part. The rest needs a limit on what a writer sends to a node that is catching up, which was not built.
