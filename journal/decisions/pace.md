@@ -65,3 +65,11 @@ Single runs of reduced scenarios on 16 cores, which other work disturbed. No inv
 | `starved_shapes` with 18 members on six hosts, 100,000/s and shorter faults: two hosts at 5% during a swap; the leader at 60% and an archive at 15% during another; two successive leaders at 10% | The unaffected members' worst p99 in a fault was 116 ms, against 31 outside and a limit of 75. The longest gap was 167 ms, and the starved hosts caught up in 1.2 s. The leaders at 10% were replaced in 0.3 s, and the one at 60% in 2.2 s. Both swaps reached the starved members only after their faults |
 | The even split of `faults_at_peak` with 12 members and 150,000/s | Sends resumed after 3.6 s, against 2. A new send waits behind the 3.5 s of sends that were queued before the refusals began, and the first three seconds delivered 93,000, 220,000 and 281,000 |
 | `overload` with 24 members and 2,000,000/s, at the first version of the [new target delay](flow-control.md#a-target-delay-that-cannot-confirm-itself) | 380,000 to 640,000/s, and 179,000 in the second after the leading delegate's crash. The takeover took 42 ms, but the successor then answered 30 times slower than the median node, and lost the leadership after 0.8 s |
+
+The files themselves then ran once each, at commit 73eafe05, on a machine of 32 cores that ran nothing else. They are results of three different scenarios, not a comparison.
+
+| Run | Result |
+| --- | --- |
+| 400,000/s, one host of ten at 12% for 12 s | Every limit met. 362,000/s in the fault's first second, and 380,000 to 445,000 afterwards |
+| `overload` | 557,000 to 815,000/s, and 418,000 in the second of the leading delegate's crash. Goodput was 0.68, against the file's 0.7 and an aim of 0.8. The other limits were met: a quiet p99 of 186 ms, a gap of 141 ms, and a p99 of 20 ms outside the burst |
+| `slow_hosts` | No verdict: it was stopped after 310 s. Its first 125 s delivered 92,000 to 122,000 of 100,000/s after the start. The p99 of all members was still 17 s half a minute after two links had been capped, so its limit on the recovery would probably be missed |
