@@ -27,6 +27,7 @@ import org.baton.core.node.repair.SentCopies;
 import org.baton.core.platform.Platform;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.Leaves;
+import org.baton.core.stack.TurnBudget;
 import org.baton.core.system.BulkChannel;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
@@ -85,6 +86,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final BulkChannel<BlockFrame> channel;
   private final LaneWriter writer;
   private final CodecWorkers workers;
+  private final TurnBudget turnBudget;
   private final CompressionPolicy runCompression;
   private final PackingQueue outgoingRuns;
   private final OrderingLatency orderingLatency = new OrderingLatency();
@@ -125,6 +127,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     this.context = context;
     this.self = local.self();
     this.platform = local.platform();
+    this.turnBudget = local.turnBudget();
     this.allocator = local.platform().getNetwork().getAllocator();
     this.clock = context.require(Clock.SERVICE);
     this.multicast = context.require(ReliableMulticast.SERVICE);
@@ -668,7 +671,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     Lane.Entry entry = store(lane, Block.parse(body));
     receivedCount++;
     Block block = entry.block;
-    if (block.getId().sequence() <= lane.getHeldPosition()) {
+    // A small block is decompressed on this thread, and a starved host receives many in one turn.
+    if (block.getId().sequence() <= lane.getHeldPosition() && !turnBudget.isExhausted()) {
       blockLog.prefetchBlock(block, workers.getExecutor(block.getUncompressedByteCount()));
     }
     return entry;
