@@ -84,3 +84,26 @@ The seven swaps changed the worst member's p99 in their windows by âˆ’54, +56, â
 ## With deferred decisions and a smaller window
 
 The question: in the market open above, a window of up to 169 MB made eleven hosts' members read the history, and the archives then sent 100 to 210 MB/s each. Does a cap of 86 MB avoid that, and do fewer decision frames shorten the path?
+
+Commit 68a196e0, on a third set. It was nearly as noisy as the first: the median machine lost 14% in the steady run, and five lost 40 to 49%.
+
+| | Steady, 300,000/s offered | Market open | The limit, two runs |
+| --- | --- | --- | --- |
+| Delivered, on a healthy host | The full rate | 267,000 to 580,000 of 650,000/s in the burst, and 300,000/s again 9 s after it | The full rate |
+| Median host, p50 and p99 | 54 and 166 ms | 51 and 923 ms | 27 and 213 ms; 39 and 2,839 ms |
+| 90% of the hosts | 84 and 605 ms | 147 ms, and over 10 s | 33 and 272 ms; 47 and 3,198 ms |
+| The last host | Over 10 s behind | Over 10 s behind | 68 and 884 ms; 52 and 3,565 ms |
+| Invariants | All held | **Three failed by lateness.** Host 13 had not drained 30 s after the end, and host 31 delivered a crash's view after 12 s, behind its backlog | |
+
+Nobody was evicted, and no order, payload or view was wrong. The steady run's stages, as p50 and p99 of the median host: queueing 3.5 and 17 ms, multicast 11 and 70, ordering 7 and 62, vote and sync 15 and 62 plus 8 and 46, delivery 1.3 and 11.
+
+**The collapse is gone** on machines like those that showed it. **The smaller window did not help the burst,** and the different sets hide any gain from the deferred decisions.
+
+## What stands in the way
+
+| Obstacle | Measurement |
+| --- | --- |
+| A host that falls behind needs more CPU time than one that keeps up, although it has less | Machine 0 of the last steady run lost 43%, and its threads waited for a CPU on over 8 cores' worth, 2.3 of them compilers. Hosts 7 and 9 stayed over 10 s behind, where the bare program's worst node had under 4 s |
+| Archives serve laggards on the links that relay the live stream | In the second market open, five or six archives sent 100 to 210 MB/s, against 50 to 100 on the median node. The group's blocks fell from 86 to 50 to 67 MB/s when that began |
+| The path has about twice the limit's median | 43 against 21 ms on the quiet set. Queueing and ordering, 15 ms, are mostly batching on machines that are 61% idle |
+| Swaps wait for laggards in a burst | They took 2 to 14 s in the market open, and 0.7 to 1.7 s at a steady rate |
