@@ -38,6 +38,33 @@ A verdict rests on reading, unless it names a run.
 | `LogOverrunTest` (1 deleted), `StreamGapTest`, `FaultAccountingTest` | The first passed without the rule that it tested. Smaller logs; a second case | As strict |
 | `model/promotion.pml`, `leave.pml` | Replaced by `skip.pml` | Justified for promotions. Nothing models a leaver's source any more; `LaggingNodeTest` keeps its scripts |
 
+## Changes with the short path
+
+These are the changes since f1a4f9b7. [The code's review](review-of-the-short-path.md) is separate.
+
+| Test or check | Change | Verdict |
+| --- | --- | --- |
+| `CatchUpTest`, logs | 12 MiB, not 256 | Justified. With the old size, three cases fail only their precondition, with gaps of about 1,200 messages instead of 2,000 (run) |
+| `CatchUpTest.slowApplication*` | Another laggard, after the last archive had retained 76% against a limit of 75% | **Weakened.** That member's peak had risen from 68%. The case is back with its limit, and passes at 73% (run). An archiving delegate is a new case, with the manual's limit |
+| `FullLogTest`, new | Messages of 3 KB, not 20, and a shorter stall, while it failed | **Weakened.** With 20 KB and two minutes, a delegate fails in four of four seeds (run). That is an expected failure of H81 now. The other one matched any timeout, and now matches the failed delegate |
+| `SeedTest.smallLog*` | No longer expected failures | Justified by the fixes, but **they prove little:** seed 68 also passes without the fix for held runs (run). SEEDRESULT |
+| `SeedTest.membersWithAGap*` (H80) | A script in `LostGapTest` replaces the seed | **Weakened:** the script ignored the checker and the reason of the evictions. It checks both now, and the seed stays as an ordinary test. The memory-only form has no test |
+| `LongRoundTripTest.*IfTheLeaderCrashesMeanwhile` | One change raised its round trip to 500 ms, and another removed its annotation | **Broken:** together they failed (run). It has its 300 ms again, and 500 ms is an expected failure. At 300 ms it passes narrowly |
+| `LongRoundTripTest` (4), `LivenessTest`, `RestartModuleFaultTest` | Expected failures of O1 and O38 pass with their workloads. The last two have a new, harder one | Stricter. Each is one seed, so O1's row keeps its limits, and no test shows those for a plain long round trip. O38 shows in 1 of 10 placements, by its author's count |
+| `LaggingNodeTest.minorityMayCrash*` | The joiners' blocks to the laggard are dropped, not delayed | Justified. The old script fails in two of three cases, with removals 14 to 17 s after the crash (run), which fits a delay of 16 s that outlasts its fault. The limits are the same |
+| `SkipTest.snapshotWithOpenBlocks*` | 20 ms between two sends | As strict: it restores the two lanes that the script needs |
+| `TakeoverScripts.deposeAfterPromise` | Also drops the former leader's votes | As strict: its planted bug shows again |
+| `PlantedBug` | New fragments, one new bug, and no state hash | As strict. A bug for the confirmation of blocks was added and withdrawn, which left that rule without a test. `DelegateTest` has one now (run) |
+| `RemovalCheck` | Excuses a backlog that has lasted since a throttle | Justified: the guarantees excuse every backlog. The view must still follow the last message within 1 s, and a member that has caught up has no excuse |
+| `CreditControllerTest.targetDelayFollowsTheMedianSender` | Deleted with its estimator | Justified, but O42 has no test, and its cause, Little's law, is back. In one run of its script, the quiet senders' median was 10.9 ms without the large sender and 11.5 with it. The script then failed on 62 refusals, which we attribute to the lone founder: the measured periods lack only 28 sends |
+| `CreditControllerTest.filledWindowFollowsAShorterCycle`, new | Its precondition was widened twice | Justified: it still demands a target delay above the cycle, and then the minimum |
+| `ArchiveTest.archiveWithoutHistory*` | Waits for the durable mark before the crash | Justified. The mark never preceded the acceptance, and now follows it by up to 40 ms |
+| `FaultyModule` (2 deleted), `TurnPassingOrder`, `ModuleContainmentTest`, `ReleaseDataDirectoryTest`, `ReleaseFilesTest`, the example's users | SPI 1 is gone | Justified. A promise is gone too: such a stored group restarts on another module. One jar of SPI 2 passes `module verify` only with an option |
+| `RunForwarderTest`, `NodeMemoryTest`, `SlotLogTest`, `JarLibraryTest`, the writer selectors' tests, `ConsensusOrderTest`, `ArchivePowerLossTest`, `NodeStressTest`, `RollingUpgradeTest`, `DocumentationTest` | New interfaces, and further cases | As strict, or stricter |
+| O3's row for a host that keeps stopping | Removed | Its new test is a simulation. The fault was seen on real processes, where the fix was not run |
+
+`DepartureTest`, `SlowRoleTest`, `ScaledOverloadTest` and the existing scenario files are unchanged.
+
 ## What no test showed
 
 [Skipping ahead](skipping-ahead.md#limits) admitted that two successive minorities can leave only members with gaps, but the guarantees still promised delivery after any minority.

@@ -32,6 +32,7 @@ A node thread that is running at that moment counts with its next heartbeat, whi
 
 One thing is weaker. A signalled thread leaves the queue only when it gets a CPU: after 0.9 and 2.1 ms in that program. Until then it counts, whereas it could
 not have written an acknowledgement. The checker allows 20 ms for the time of a fault.
+A process that is halted without a signal stays in the queue, so [the review](review-of-the-short-path.md) added a bound by its heartbeat.
 
 ## Delivery
 
