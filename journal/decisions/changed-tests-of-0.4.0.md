@@ -47,7 +47,7 @@ These are the changes since f1a4f9b7. [The code's review](review-of-the-short-pa
 | `CatchUpTest`, logs | 12 MiB, not 256 | Justified. With the old size, three cases fail only their precondition, with gaps of about 1,200 messages instead of 2,000 (run) |
 | `CatchUpTest.slowApplication*` | Another laggard, after the last archive had retained 76% against a limit of 75% | **Weakened.** That member's peak had risen from 68%. The case is back with its limit, and passes at 73% (run). An archiving delegate is a new case, with the manual's limit |
 | `FullLogTest`, new | Messages of 3 KB, not 20, and a shorter stall, while it failed | **Weakened.** With 20 KB and two minutes, a delegate fails in four of four seeds (run). That is an expected failure of H81 now. The other one matched any timeout, and now matches the failed delegate |
-| `SeedTest.smallLog*` | No longer expected failures | Justified by the fixes, but **they prove little:** seed 68 also passes without the fix for held runs (run). SEEDRESULT |
+| `SeedTest.smallLog*` | No longer expected failures, and H81's row kept only hung disks | **Weakened.** Seed 68 also passes without the fix for held runs, and 6 of the first 300 seeds still fail, against 11 without that fix (run). The row is back, seeds 36 and 282 are expected failures, and seed 43 guards the fix |
 | `SeedTest.membersWithAGap*` (H80) | A script in `LostGapTest` replaces the seed | **Weakened:** the script ignored the checker and the reason of the evictions. It checks both now, and the seed stays as an ordinary test. The memory-only form has no test |
 | `LongRoundTripTest.*IfTheLeaderCrashesMeanwhile` | One change raised its round trip to 500 ms, and another removed its annotation | **Broken:** together they failed (run). It has its 300 ms again, and 500 ms is an expected failure. At 300 ms it passes narrowly |
 | `LongRoundTripTest` (4), `LivenessTest`, `RestartModuleFaultTest` | Expected failures of O1 and O38 pass with their workloads. The last two have a new, harder one | Stricter. Each is one seed, so O1's row keeps its limits, and no test shows those for a plain long round trip. O38 shows in 1 of 10 placements, by its author's count |

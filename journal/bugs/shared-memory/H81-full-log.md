@@ -21,6 +21,8 @@ Both scripts fail without their fixes.
 **What remains.** Slots that are neither durable nor stable are needed, and the leader orders about 35 a second in a stall. With hung disks and a dead host they fill a real log in hours. A block of several chunks
 may find no consecutive ones sooner. Freeing single chunks would end both the copies and the second limit, but readers find records through an unbroken chain of segments.
 
+Seeds 36, 56, 132, 255, 282 and 292 of the first 300 still fail, with stalls, evicted laggards or failed delegates, and none with a wrong delivery. They were not examined. Seed 132 counts no shortage, so it may have another cause.
+
 Archive seed 5100163 of commit 8de5514c was not examined.
 
 Afterwards, `--gaps` seeds 60 to 140 all passed. The other seeds keep their smallest log of 2 MiB: from 256 KiB, archive seed 104 still ended two members, one at a single record of 30 KB, which is a tenth of such a log.

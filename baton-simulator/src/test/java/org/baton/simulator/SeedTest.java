@@ -18,6 +18,7 @@ import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.schedule.Profile;
 import org.baton.simulator.schedule.RandomRun;
 import org.baton.simulator.schedule.RunSettings;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,13 +66,44 @@ final class SeedTest {
 
   @Test
   void smallLogFailsNoDelegate() {
-    assertThat(RandomRun.run(68, RunSettings.draw(68, 0).withGaps(), null).violations()).isEmpty();
+    assertGapSeedPasses(68);
   }
 
   @Test
   void smallLogsStallNoSender() {
-    RunSettings settings = RunSettings.draw(117, 0).withGaps();
-    assertThat(RandomRun.run(117, settings, null).violations()).isEmpty();
+    assertGapSeedPasses(117);
+  }
+
+  /** This seed stalls unless all held runs count against the leader's limit. */
+  @Test
+  void heldRunsDoNotFillSmallLogs() {
+    assertGapSeedPasses(43);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "H81: control records exhaust the reserve of a small log, and its delegate fails",
+      failure =
+          "Expecting empty but was: \\[(member_failed: [^,]* has no space for a record [^,]*,"
+              + " caused by [^,]*, )+no_deadlock: after 60 s without faults, [^:]*"
+              + "(, no_deadlock: member [^,]* has no space for a record [^,]*, caused by [^,]*)+\\]")
+  void smallLogFailsNoDelegateWithAnotherSeed() {
+    assertGapSeedPasses(282);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "H81: with small logs, sends still wait a minute after the last fault",
+      failure =
+          "Expecting empty but was: \\[no_deadlock: after 60 s without faults,"
+              + " m\\S* sent \\d+ messages, and \\d+ are accepted\\]")
+  void smallLogsStallNoSenderWithAnotherSeed() {
+    assertGapSeedPasses(36);
+  }
+
+  private static void assertGapSeedPasses(long seed) {
+    RunSettings settings = RunSettings.draw(seed, 0).withGaps();
+    assertThat(RandomRun.run(seed, settings, null).violations()).isEmpty();
   }
 
   @Test
