@@ -9,6 +9,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [The archive's file format](decisions/archive-format.md)
 - [Backlogs under overload](decisions/backlog-control.md)
 - [The baseline](decisions/baseline.md)
+- [One batch interval](decisions/batching.md)
 - [Checking nodes and restarts from outside](decisions/black-box-nodes.md)
 - [Bounded turns, and timeouts on a starved host](decisions/bounded-turns.md)
 - [Who replaces the coordinators](decisions/candidate-order.md)
@@ -16,6 +17,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [The tests that changed in 0.4.0](decisions/changed-tests-of-0.4.0.md)
 - [The time of the checks](decisions/ci-time.md)
 - [Code review](decisions/code-review.md)
+- [Workers compress and decompress](decisions/codec-workers.md)
 - [Start-up time of operator commands](decisions/command-startup.md)
 - [Comparisons with the baseline, the peers and the relay](decisions/comparisons.md)
 - [Block compression](decisions/compression.md)
@@ -29,6 +31,8 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Eviction](decisions/eviction.md)
 - [Records that can gain fields](decisions/evolvable-records.md)
 - [Failure detectors](decisions/failure-detectors.md)
+- [Feature levels](decisions/feature-levels.md)
+- [Figures of earlier releases](decisions/figures-of-earlier-releases.md)
 - [Every final answer, and why no crash changes it](decisions/final-answers.md)
 - [A node's log has a fixed size](decisions/fixed-log.md)
 - [One window](decisions/flow-control.md)
@@ -38,6 +42,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Shutting down the whole group](decisions/group-shutdown.md)
 - [The cost of measuring](decisions/harness-cost.md)
 - [History checking](decisions/history-checking.md)
+- [An independent check of the short path](decisions/independent-check-of-the-short-path.md)
 - [Joining and founding](decisions/joining.md)
 - [Slow nodes become leaves](decisions/leaves.md)
 - [One liveness table](decisions/liveness.md)
@@ -55,15 +60,21 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A node's memory](decisions/node-memory.md)
 - [The host as the unit of networking](decisions/nodes.md)
 - [Observability](decisions/observability.md)
+- [One round of the log for a durable message](decisions/one-round.md)
+- [One wake-up for each member and slot](decisions/one-wake-up.md)
 - [How slots, votes and decisions travel](decisions/order-overlay.md)
 - [Latency of some of the senders](decisions/overload-limits.md)
+- [Services that jars define](decisions/own-services.md)
 - [The pace of the fastest two thirds, and the median sender's latency](decisions/pace.md)
 - [The layers of the core](decisions/package-layers.md)
 - [Stalls while one member is paused](decisions/paused-members.md)
+- [A delegate polls, within a budget](decisions/polling.md)
+- [Segments over preallocated zeros](decisions/preallocated-segments.md)
 - [Repair that cannot overload a link](decisions/repair.md)
 - [One measure of slowness](decisions/response-times.md)
 - [Views on disk, and the restart](decisions/restart-from-disk.md)
 - [A restart needs no jar (H64, H69, H75, H77)](decisions/restart-without-jars.md)
+- [A review of the short path](decisions/review-of-the-short-path.md)
 - [The scenario runner](decisions/scenario-runner.md)
 - [A view of one restarts only by force, unless it is sealed](decisions/sealed-view.md)
 - [40, 400 and 1,000 separate machines](decisions/separate-machines.md)
@@ -72,6 +83,8 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Costs in the simulator](decisions/simulator-costs.md)
 - [The simulator: what it models, and how well it finds bugs](decisions/simulator.md)
 - [A lagging node skips ahead](decisions/skipping-ahead.md)
+- [What a turn and a slot cost](decisions/slot-cost.md)
+- [The stages of a message](decisions/stage-latency.md)
 - [Transfer of snapshots and jars](decisions/state-transfer.md)
 - [Members without state](decisions/stateless-members.md)
 - [Checks that could not fail](decisions/stricter-checks.md)
@@ -80,6 +93,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Switchover: rebind, cold start or barrier](decisions/switchover.md)
 - [Taking over a node](decisions/takeover.md)
 - [Threads, and a handler that never returns](decisions/threads-and-watchdog.md)
+- [Where the time goes on 40 machines](decisions/time-on-40-machines.md)
 - [Transport: buffers and TLS throughput](decisions/transport-buffers.md)
 - [Transport: the event loop, stalls and handshakes](decisions/transport-connections.md)
 - [The cost of a frame, and what limits a group on one machine](decisions/wake-up-cost.md)
@@ -270,6 +284,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Undurable slots fill a full node's log](bugs/shared-memory/H78-undurable-slots-fill-a-full-node.md)
 - [A node discarded its log for a paused voter](bugs/shared-memory/L10-paused-voter.md)
 - [A slow host with a full directory throttled the group](bugs/shared-memory/O25-slow-full-host.md)
+- [Full logs stalled the group, and failed delegates](bugs/shared-memory/H81-full-log.md)
 
 ## Bugs: socket
 

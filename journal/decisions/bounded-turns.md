@@ -78,3 +78,9 @@ spanned a stop, and the host was evicted after 2 s of silence. Fifty punctual mi
 A collection of 40 ms after a stop was enough for a takeover, whose cold start then needs more intervals than the collection would have.
 After two stops of over 500 ms in quick succession, a follower now deposes a living delegate only after 2 s. `hostThatKeepsStoppingKeepsItsDelegateDuringACollection` fails without that. It was not repeated on real processes.
 A delegate that misses two whole intervals is still silent for over 2 s, and its host is evicted. Only a longer eviction timeout could change that, and it would take the time that a failover has.
+
+## Decompression on arrival broke the budget
+
+Once blocks were [decompressed on arrival](codec-workers.md), three cases of `StarvedHostShapesTest` evicted running hosts that had 5% of their CPU time. A bisection found that commit.
+Small blocks are decompressed on the protocol thread, and a starved host reads up to 256 KiB from each connection in one turn, and we infer that its turns became too long. We had taken the arrival of a block for cheap.
+An arriving block is now left to the vote's bounded loop once the turn's budget is exhausted, and all seven cases pass unchanged.

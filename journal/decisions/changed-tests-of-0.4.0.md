@@ -85,3 +85,8 @@ A new keeper now copies the history, and that script passes unchanged. L30 remai
 | L14, L7, W3, W6 | Only the setup changed. W3 also proves its trigger now, but covers only a memory-only group |
 | `known_20` (L13) | Weak. Every waiting restart names the force, so any wait passes, in the control too, and the script does not force. `SoleVoterTest.unsealedViewRestartsOnlyByForce` checks that a force loses nothing |
 | H6's interrupt status, and two scripts of the API | Their lone founder refused its sends, so they could not hold. They now set `archiveMembers` to 1, with the same checks |
+
+## The goodput beside a slow link
+
+Three passing tests of `ScaledOverloadTest` became expected failures (O46), with their bounds, seeds and workload unchanged. That is a regression of the short path, which was
+[not fixed](multicast-overlays.md). `MarketOpenTest.burstMeetsItsSpeedTargets` now passes, and lost its annotation. Neither change had an independent check.

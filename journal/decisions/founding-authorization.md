@@ -43,7 +43,7 @@ A force used to allow one copy until a second member joined. That is the same lo
 
 ## The reproduction scripts
 
-The scripts that showed these bugs were written for 0.3.0, and run on this release with these edits. All are model-written.
+The scripts that showed these bugs were written for 0.3.0, and run on this release with these edits. All are model-written. [This patch](founding-authorization.patch) has the edits that the cases of losses, second groups, wrong answers and restarts need.
 
 | Where | Edit |
 | --- | --- |

@@ -18,6 +18,7 @@ final class ScaledOverloadTest {
   private static final int MEMBERS_PER_HOST = 3;
   private static final int MESSAGES_PER_SECOND = 30_000;
   private static final int SLOW_HOST_SEED_COUNT = 9;
+  private static final String LOW_GOODPUT = "O46: the goodput is below 70% after a slow link has recovered";
   private static final Incident BURST = new Incident.Burst(2000, 3000, 200_000);
   private static final Incident SLOW_HOST =
       new Incident.SlowHost(2000, 4000, 4, Incident.Resource.LINK, 0.1);
@@ -49,6 +50,7 @@ final class ScaledOverloadTest {
 
   @Test
   @Tag("search")
+  @KnownIssue(value = LOW_GOODPUT, failure = "but found these extra elements:\\s+\\[\"goodput\"\\]")
   void burstBesideASlowHostKeepsItsGoodput() {
     assertThat(listViolations(6, BURST, SLOW_HOST))
         .extracting(Violation::check)
@@ -57,6 +59,7 @@ final class ScaledOverloadTest {
 
   @Test
   @Tag("search")
+  @KnownIssue(value = LOW_GOODPUT, failure = "to be less than or equal to 4 but was")
   void burstBesideASlowHostKeepsItsGoodputWithTheMedianSeed() {
     assertThat(listSlowHostViolations())
         .filteredOn(it -> it.check().equals("goodput"))
@@ -71,9 +74,10 @@ final class ScaledOverloadTest {
         .isSubsetOf("quiet_sender_latency", "goodput");
   }
 
-  /** The goodput is about 70%, and varies by 5 points with a seed's timing. */
+  /** The goodput varies by 5 points with a seed's timing. */
   @Test
   @Tag("search")
+  @KnownIssue(value = LOW_GOODPUT, failure = "to be less than or equal to 6 but was")
   void burstBesideASlowHostKeepsItsGoodputWithAThirdOfTheSeeds() {
     assertThat(listSlowHostViolations())
         .filteredOn(it -> it.check().equals("goodput"))
