@@ -18,7 +18,8 @@ final class ScaledOverloadTest {
   private static final int MEMBERS_PER_HOST = 3;
   private static final int MESSAGES_PER_SECOND = 30_000;
   private static final int SLOW_HOST_SEED_COUNT = 9;
-  private static final String LOW_GOODPUT = "O46: the goodput is below 70% after a slow link has recovered";
+  private static final String LOW_GOODPUT =
+      "O46: the goodput is below 70% after a slow link has recovered";
   private static final Incident BURST = new Incident.Burst(2000, 3000, 200_000);
   private static final Incident SLOW_HOST =
       new Incident.SlowHost(2000, 4000, 4, Incident.Resource.LINK, 0.1);
