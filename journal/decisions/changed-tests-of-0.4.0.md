@@ -50,8 +50,8 @@ These are the changes since f1a4f9b7. [The code's review](review-of-the-short-pa
 | `SeedTest.smallLog*` | No longer expected failures, and H81's row kept only hung disks | **Weakened.** Seed 68 also passes without the fix for held runs, and 6 of the first 300 seeds still fail, against 11 without that fix (run). The row is back, seeds 36 and 282 are expected failures, and seed 43 guards the fix |
 | `SeedTest.membersWithAGap*` (H80) | A script in `LostGapTest` replaces the seed | **Weakened:** the script ignored the checker and the reason of the evictions. It checks both now, and the seed stays as an ordinary test. The memory-only form has no test |
 | `LongRoundTripTest.*IfTheLeaderCrashesMeanwhile` | One change raised its round trip to 500 ms, and another removed its annotation | **Broken:** together they failed (run). It has its 300 ms again, and 500 ms is an expected failure. At 300 ms it passes narrowly |
-| `LongRoundTripTest` (4), `LivenessTest`, `RestartModuleFaultTest` | Expected failures of O1 and O38 pass with their workloads. The last two have a new, harder one | Stricter. Each is one seed, so O1's row keeps its limits, and no test shows those for a plain long round trip. O38 shows in 1 of 10 placements, by its author's count |
-| `LaggingNodeTest.minorityMayCrash*` | The joiners' blocks to the laggard are dropped, not delayed | Justified. The old script fails in two of three cases, with removals 14 to 17 s after the crash (run), which fits a delay of 16 s that outlasts its fault. The limits are the same |
+| `LongRoundTripTest` (4), `LivenessTest`, `RestartModuleFaultTest` | Expected failures of O1 and O38 pass with their workloads. The last two have a new, harder one | Stricter. Each is one seed, so O1's row keeps its limits, and no test shows those for a plain long round trip. O38 showed in 1 of 21 placements (run), so its test now tries all 39 of four to nine hosts |
+| `LaggingNodeTest.minorityMayCrash*` | The joiners' blocks to the laggard are dropped, not delayed | **It hid a bug.** I first accepted it, because the old script's removals came about 16 s late, like the delay. Then the new script failed in the same way without an archive (run). The laggard skips at once, but executes the next 13 slots only 0.4 s after the crashed sender's last queued block. We suspect that those stale blocks postpone its repair. That case is an expected failure of H80 now, and the other two keep the changed script |
 | `SkipTest.snapshotWithOpenBlocks*` | 20 ms between two sends | As strict: it restores the two lanes that the script needs |
 | `TakeoverScripts.deposeAfterPromise` | Also drops the former leader's votes | As strict: its planted bug shows again |
 | `PlantedBug` | New fragments, one new bug, and no state hash | As strict. A bug for the confirmation of blocks was added and withdrawn, which left that rule without a test. `DelegateTest` has one now (run) |

@@ -10,8 +10,10 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.SimulatedNetwork;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** One of three nodes gets its blocks 16 s late, and its control frames on time. */
@@ -101,8 +103,22 @@ class LaggingNodeTest {
 
   /** At the longer round trip, the view is prepared before the eviction is due. */
   @ParameterizedTest
-  @CsvSource({"false, 2", "true, 2", "true, 300"})
-  void minorityMayCrashRightAfterTheEvictionOfASource(boolean hasArchive, int roundTripMillis) {
+  @ValueSource(ints = {2, 300})
+  void minorityMayCrashRightAfterTheEvictionOfASource(int roundTripMillis) {
+    crashMinorityAfterEvictionOfSource(true, roundTripMillis);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "H80: the majority waits for a laggard that has skipped, and whose keepers are gone",
+      failure =
+          "\\[violations with seed 1\\] Expecting empty but was: \\[(crash_removal_within_5_s: [^,]*"
+              + " installed a view without it: ([\\d.]+ s|never)(, )?)+\\]")
+  void minorityOfAMemoryOnlyGroupMayCrashRightAfterTheEvictionOfASource() {
+    crashMinorityAfterEvictionOfSource(false, 2);
+  }
+
+  private static void crashMinorityAfterEvictionOfSource(boolean hasArchive, int roundTripMillis) {
     ClusterSettings settings = ClusterSettings.of(4);
     Scripts.assertPasses(
         1,

@@ -238,8 +238,14 @@ final class RestartModuleFaultTest {
   @KnownIssue(
       value = "O38: one node without the module leaves half of a small grid to the repair",
       failure = ".*host-shared.* to contain: \\[grid@.*")
-  void gridThatFailsOnOneOfFourRunningHostsIsNotRolledBack() {
-    assertGridOutlastsLocalFailure(4, 1);
+  void gridThatFailsOnAnyHostOfASmallGroupIsNotRolledBack() {
+    // Which placements show it depends on the timing.
+    for (int hostCount = 4; hostCount <= 9; hostCount++) {
+      for (int faultyIndex = 0; faultyIndex < hostCount; faultyIndex++) {
+        isFaulty = _ -> false;
+        assertGridOutlastsLocalFailure(hostCount, faultyIndex);
+      }
+    }
   }
 
   private void assertGridOutlastsLocalFailure(int hostCount, int faultyIndex) {
