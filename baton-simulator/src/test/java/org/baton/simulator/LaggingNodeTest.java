@@ -13,8 +13,8 @@ import org.baton.simulator.platform.SimulatedNetwork;
 import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of three nodes gets its blocks 16 s late, and its control frames on time. */
 class LaggingNodeTest {
