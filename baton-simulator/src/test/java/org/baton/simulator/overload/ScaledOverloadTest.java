@@ -51,7 +51,9 @@ final class ScaledOverloadTest {
 
   @Test
   @Tag("search")
-  @KnownIssue(value = LOW_GOODPUT, failure = "Expecting .* but found these extra elements:\\s+\\[\"goodput\"\\]")
+  @KnownIssue(
+      value = LOW_GOODPUT,
+      failure = "Expecting .* but found these extra elements:\\s+\\[\"goodput\"\\]")
   void burstBesideASlowHostKeepsItsGoodput() {
     assertThat(listViolations(6, BURST, SLOW_HOST))
         .extracting(Violation::check)
@@ -60,7 +62,9 @@ final class ScaledOverloadTest {
 
   @Test
   @Tag("search")
-  @KnownIssue(value = LOW_GOODPUT, failure = "Expecting size of: .* to be less than or equal to 4 but was [5-9]")
+  @KnownIssue(
+      value = LOW_GOODPUT,
+      failure = "Expecting size of: .* to be less than or equal to 4 but was [5-9]")
   void burstBesideASlowHostKeepsItsGoodputWithTheMedianSeed() {
     assertThat(listSlowHostViolations())
         .filteredOn(it -> it.check().equals("goodput"))
@@ -78,7 +82,9 @@ final class ScaledOverloadTest {
   /** The goodput varies by 5 points with a seed's timing. */
   @Test
   @Tag("search")
-  @KnownIssue(value = LOW_GOODPUT, failure = "Expecting size of: .* to be less than or equal to 6 but was [7-9]")
+  @KnownIssue(
+      value = LOW_GOODPUT,
+      failure = "Expecting size of: .* to be less than or equal to 6 but was [7-9]")
   void burstBesideASlowHostKeepsItsGoodputWithAThirdOfTheSeeds() {
     assertThat(listSlowHostViolations())
         .filteredOn(it -> it.check().equals("goodput"))
