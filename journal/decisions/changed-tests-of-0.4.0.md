@@ -62,8 +62,10 @@ These are the changes since f1a4f9b7. [The code's review](review-of-the-short-pa
 | `FaultyModule` (2 deleted), `TurnPassingOrder`, `ModuleContainmentTest`, `ReleaseDataDirectoryTest`, `ReleaseFilesTest`, the example's users | SPI 1 is gone | Justified. A promise is gone too: such a stored group restarts on another module. One jar of SPI 2 passes `module verify` only with an option |
 | `RunForwarderTest`, `NodeMemoryTest`, `SlotLogTest`, `JarLibraryTest`, the writer selectors' tests, `ConsensusOrderTest`, `ArchivePowerLossTest`, `NodeStressTest`, `RollingUpgradeTest`, `DocumentationTest` | New interfaces, and further cases | As strict, or stricter |
 | O3's row for a host that keeps stopping | Removed | Its new test is a simulation. The fault was seen on real processes, where the fix was not run |
+| `ScaledOverloadTest.burstBesideASlowHostKeepsItsGoodput*` (3) | Expected failures of the new O46 | Justified as a record: limits and seeds are the same, and another test still checks the invariants. But it is a regression, not a fix. Two of them now accept any number of seeds below 70%, so a further fall would not show |
+| `MarketOpenTest.burstMeetsItsSpeedTargets` | No longer an expected failure | Stricter |
 
-`DepartureTest`, `SlowRoleTest`, `ScaledOverloadTest` and the existing scenario files are unchanged.
+`DepartureTest`, `SlowRoleTest` and the existing scenario files are unchanged.
 
 ## What no test showed
 

@@ -26,7 +26,7 @@ A tighter bound could use the age of an unanswered wake-up. It would bring back 
 | --- | --- | --- |
 | Open runs | One word decides a run's length. A header that a failed extension has lengthened is cut at the sealed end, and restored before the next offer. Every path that repeats or polls a run closes it first | `OpenRunStressTest`, new: 5 million messages in 3,680 terms on a mapped file. It finds three planted bugs: no compare-and-set, no restored header, no cut |
 | Two readers of the log | The delegate writes its wake-up and then reads the callback's word, and the member does the reverse, so one of them sees the other. Records stay queued while they are consumed, under the lock that the protocol thread already took | None of its own |
-| Workers in the log | The writer's pin starts at its oldest unfinished record, and binds its own allocator too. Closing waits for a running task. A dead process keeps its pins until its file lock is gone | Without the confirmation record, all of `DelegateTest` passed. `successorHasTheBlockForWhichItsPredecessorVoted` is new, and fails without it |
+| Workers in the log | The writer's pin starts at its oldest unfinished record, and binds its own allocator too. Closing waits for a running task. A dead process keeps its pins until its file lock is gone. A block that an exhausted turn does not prefetch is filled before its vote | Without the confirmation record, all of `DelegateTest` passed. `successorHasTheBlockForWhichItsPredecessorVoted` is new, and fails without it |
 | The durable point | A report counts only up to the executed slot, and a provisional generation derives none. The handover position is set one event after the state, but the leader plans only on a timer, which cannot fire between the two | None of its own |
 | Preallocated segments | A sync marker follows its sync, so no torn write precedes one. The last byte is never overwritten, so a truncation shows in the size | None of its own |
 | The state hash | Maps are sorted for it, and no list of the state takes its order from a set whose order differs between JVMs | None of its own |
