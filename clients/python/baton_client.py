@@ -4,6 +4,7 @@ It needs Python 3.11 and nothing else. A Member starts no thread, and is not thr
 """
 
 import inspect
+import itertools
 import os
 import select
 import socket
@@ -15,11 +16,11 @@ from contextlib import suppress
 from enum import IntEnum
 from typing import NamedTuple, Self
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 MAX_MESSAGE_BYTES = 1 << 20
 
 _HEADER = struct.Struct(">IB")
-_MESSAGE_FIELDS = struct.Struct(">QQQ")
+_MESSAGE_FIELDS = struct.Struct(">QQQQQI")
 _U32 = struct.Struct(">I")
 _U64 = struct.Struct(">Q")
 _CHUNK_BYTES = 256 << 10
@@ -54,6 +55,15 @@ class _FrameType(IntEnum):
     RESTORE_END = 74
     RESTART = 75
     TERMINATED = 76
+    CALL_FAILED = 77
+
+
+# Each of these frames answers one request.
+_ANSWER_TYPES = {
+    _FrameType.RESOLVED,
+    _FrameType.STATUS,
+    _FrameType.CALL_FAILED,
+}
 
 
 class BatonError(Exception):
@@ -85,6 +95,9 @@ class Message(NamedTuple):
     sender_id: int
     sequence: int
     payload: bytes
+    timestamp_micros: int = 0
+    sender_name: str = ""
+    number: int = 0
 
     @property
     def index(self) -> int:  # type: ignore[override]
@@ -122,6 +135,14 @@ class Status(NamedTuple):
     durable_index: int
 
 
+class CallFailed(NamedTuple):
+    """The call that returned `request_id` has failed. The connection continues."""
+
+    request_id: int
+    code: str
+    detail: str
+
+
 class SnapshotRequest(NamedTuple):
     """Capture the state before the next event, and pass it to Member.send_snapshot."""
 
@@ -149,7 +170,7 @@ class Terminated(NamedTuple):
 
 
 Delivery = Message | View | SnapshotRequest | Restore | Restart | Terminated
-Reply = Accepted | Refused | Resolved | Status
+Reply = Accepted | Refused | Resolved | Status | CallFailed
 Event = Delivery | Reply
 
 
@@ -364,6 +385,7 @@ class Member:
         # The bounds of the sequence numbers whose result receive_event has yet to return.
         self._unreported_bounds = 0, 0
         self._unanswered_count = 0
+        self._request_ids = itertools.count(1)
         self._deferred_requests: deque[tuple[_FrameType, bytes]] = deque()
         self._restore_chunks: list[bytes] = []
         self._snapshot_request: SnapshotRequest | None = None
@@ -395,9 +417,11 @@ class Member:
             frame_type, body = frame
             event: Event | None = None
             if frame_type == _FrameType.MESSAGE:
-                index, sender_id, sequence = _MESSAGE_FIELDS.unpack_from(body)
+                index, sender_id, sequence, micros, number, end = _MESSAGE_FIELDS.unpack_from(body)
                 self._connection.message_index = index
-                event = Message(index, sender_id, sequence, body[_MESSAGE_FIELDS.size :])
+                end += _MESSAGE_FIELDS.size
+                name = body[_MESSAGE_FIELDS.size : end].decode() if number else ""
+                event = Message(index, sender_id, sequence, body[end:], micros, name, number)
             elif frame_type == _FrameType.RESTORE_CHUNK:
                 self._restore_chunks.append(body)
             elif frame_type == _FrameType.SNAPSHOT_REQUEST:
@@ -538,6 +562,12 @@ class Member:
         self._connection.end_update()
         self._connection.flush()
 
+    def _start_call(self, frame_type: _FrameType, body: bytes = b"") -> int:
+        """Send a request that waits for the group, and return its request id."""
+        request_id = next(self._request_ids)
+        self._send_request(frame_type, _U64.pack(request_id) + body)
+        return request_id
+
     def _send_request(self, frame_type: _FrameType, body: bytes) -> None:
         self._connection.begin_update()
         self._deferred_requests.append((frame_type, body))
@@ -552,7 +582,7 @@ class Member:
             self._connection.queue_frame(*self._deferred_requests.popleft())
 
     def _decode_event(self, frame_type: int, fields: _FieldReader) -> Event:
-        if frame_type in (_FrameType.RESOLVED, _FrameType.STATUS):
+        if frame_type in _ANSWER_TYPES:
             self._unanswered_count -= 1
             self._queue_next_request()
         match frame_type:
@@ -568,6 +598,8 @@ class Member:
                 return Resolved(message_id, fields.read_string())
             case _FrameType.STATUS:
                 return Status(fields.read_bool(), fields.read_u64(), fields.read_u64())
+            case _FrameType.CALL_FAILED:
+                return CallFailed(fields.read_u64(), fields.read_string(), fields.read_string())
             case _FrameType.RESTORE_END:
                 chunks, self._restore_chunks = self._restore_chunks, []
                 self._acknowledgement = _FrameType.RESTORED, b""

@@ -18,6 +18,11 @@ import baton_client as baton
 from baton_client import _FrameType as FrameType
 
 
+def encode_message(index, sender_id, sequence):
+    fields = struct.pack(">QQQQQI", index, sender_id, sequence, 0, 0, 0)
+    return encode_frame(FrameType.MESSAGE, fields)
+
+
 def encode_frame(frame_type, body):
     return struct.pack(">IB", len(body), frame_type) + body
 
@@ -175,7 +180,7 @@ class InterruptTest(unittest.TestCase):
         for line_count in itertools.count():
             member, daemon = self.connect_member()
             for index in (1, 2):
-                daemon.sendall(encode_frame(FrameType.MESSAGE, struct.pack(">QQQ", index, 7, 1)))
+                daemon.sendall(encode_message(index, 7, 1))
             if not interrupt_at_line(line_count, member.receive_event):
                 break
             with suppress(baton.BatonError):
@@ -201,7 +206,7 @@ class InterruptTest(unittest.TestCase):
         member, daemon = self.connect_member()
         daemon.setblocking(False)
         for index in (1, 2, 3):
-            daemon.sendall(encode_frame(FrameType.MESSAGE, struct.pack(">QQQ", index, 7, index)))
+            daemon.sendall(encode_message(index, 7, index))
 
         member.receive_event()
         self.assertEqual(read_frames(daemon), [])
@@ -314,7 +319,7 @@ class InterruptTest(unittest.TestCase):
 
     def test_index_of_a_message_is_its_delivery_index(self):
         member, daemon = self.connect_member()
-        daemon.sendall(encode_frame(FrameType.MESSAGE, struct.pack(">QQQ", 42, 7, 1)))
+        daemon.sendall(encode_message(42, 7, 1))
 
         self.assertEqual(member.receive_event().index, 42)
 

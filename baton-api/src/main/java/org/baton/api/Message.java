@@ -12,6 +12,16 @@ public interface Message {
   /** The sender's own sequence number, counted from 1. */
   long sequence();
 
+  /** The name under which the message was sent, or an empty string. */
+  default String senderName() {
+    return "";
+  }
+
+  /** The number that the owner of {@link #senderName} gave the message, or 0 without a name. */
+  default long number() {
+    return 0;
+  }
+
   /**
    * A read-only buffer of exactly the payload, which starts at index 0. Each call during one
    * callback returns the same buffer. Its memory is reused or unmapped after the callback, so a

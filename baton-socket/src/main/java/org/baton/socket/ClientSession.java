@@ -38,8 +38,8 @@ public final class ClientSession implements Application {
   private final boolean hasState;
   private final int sendBufferBytes;
   private final ClientProgress progress = new ClientProgress();
-  private final FrameWriter output = new FrameWriter();
-  private final SnapshotRequests snapshots = new SnapshotRequests(output);
+  private final FrameWriter output;
+  private final SnapshotRequests snapshots;
   private final CompletableFuture<Boolean> inputEnded = new CompletableFuture<>();
   private final CompletableFuture<Boolean> outputEnded = new CompletableFuture<>();
   private volatile boolean hasSuccessor;
@@ -49,7 +49,9 @@ public final class ClientSession implements Application {
   /** Callbacks can run before {@link #attach}. They wait for this, so that WELCOME goes first. */
   private final CompletableFuture<Member> attachedMember = new CompletableFuture<>();
 
-  ClientSession(SocketChannel channel, boolean hasState, int sendBufferBytes) {
+  ClientSession(SocketChannel channel, int version, boolean hasState, int sendBufferBytes) {
+    this.output = new FrameWriter(version);
+    this.snapshots = new SnapshotRequests(output);
     this.channel = channel;
     this.hasState = hasState;
     this.sendBufferBytes = sendBufferBytes;

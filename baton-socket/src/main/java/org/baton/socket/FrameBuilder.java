@@ -44,8 +44,12 @@ final class FrameBuilder {
   }
 
   FrameBuilder putString(String value) {
-    ByteBuffer bytes = UTF_8.encode(value);
-    return putInt(bytes.remaining()).putBytes(bytes);
+    return putString(value.getBytes(UTF_8));
+  }
+
+  FrameBuilder putString(byte[] utf8) {
+    extendBody(Integer.BYTES + utf8.length).putInt(utf8.length).put(utf8);
+    return this;
   }
 
   FrameBuilder putPeer(Peer peer) {

@@ -28,7 +28,8 @@ enum FrameType {
   RESTORE_CHUNK(73),
   RESTORE_END(74),
   RESTART(75),
-  TERMINATED(76);
+  TERMINATED(76),
+  CALL_FAILED(77);
 
   private static final FrameType[] VALUES = values();
 

@@ -1,5 +1,7 @@
 package org.baton.socket;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
@@ -24,12 +26,15 @@ final class FrameWriter {
   private static final int MAX_BYTES_PER_WRITE = 64 << 10;
 
   /** Holds the 1,024 unanswered requests that a client may have. */
-  private static final int MAX_QUEUED_REPLY_BYTES = 64 << 10;
+  private static final int MAX_QUEUED_REPLY_BYTES = 512 << 10;
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition notEmpty = lock.newCondition();
   private final Condition notFull = lock.newCondition();
 
+  private final int version;
+  private String senderName = "";
+  private byte[] senderNameBytes = {};
   private FrameBuilder queued = new FrameBuilder();
   private FrameBuilder batch = new FrameBuilder();
   private int unwrittenBatchBytes;
@@ -40,6 +45,15 @@ final class FrameWriter {
   private volatile boolean isWriting;
   private volatile long lastWriteNanos = System.nanoTime();
 
+  /** {@code version} is the client's version of the protocol. */
+  FrameWriter(int version) {
+    this.version = version;
+  }
+
+  int getVersion() {
+    return version;
+  }
+
   /** The allocation-free form of {@link #addEvent}. */
   void addMessage(Message message) {
     lock.lock();
@@ -49,13 +63,24 @@ final class FrameWriter {
             .startFrame(FrameType.MESSAGE)
             .putLong(message.index())
             .putLong(message.sender().id())
-            .putLong(message.sequence())
-            .putBytes(message.payload());
+            .putLong(message.sequence());
+        if (version > LocalSocketServer.OLDEST_VERSION) {
+          queued.putLong(0).putLong(message.number()).putString(encodeName(message.senderName()));
+        }
+        queued.putBytes(message.payload());
         notEmpty.signal();
       }
     } finally {
       lock.unlock();
     }
+  }
+
+  private byte[] encodeName(String name) {
+    if (!name.equals(senderName)) {
+      senderName = name;
+      senderNameBytes = name.getBytes(UTF_8);
+    }
+    return senderNameBytes;
   }
 
   void addEvent(FrameBuilder event) {
@@ -68,20 +93,31 @@ final class FrameWriter {
   }
 
   void addReply(FrameBuilder reply) throws ProtocolException {
+    requireReplyCapacity();
+    addResult(reply);
+  }
+
+  void requireReplyCapacity() throws ProtocolException {
     lock.lock();
     try {
       if (queuedReplyBytes > MAX_QUEUED_REPLY_BYTES) {
         throw new ProtocolException(
             "unread replies exceed the limit of " + MAX_QUEUED_REPLY_BYTES + " bytes");
       }
-      if (!ended) {
-        queuedReplyBytes += reply.getByteCount();
-        queued.addFrames(reply);
-        notEmpty.signal();
-      }
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Adds the late reply to a request. The caller limits the number of such requests. */
+  void addResult(FrameBuilder result) {
+    updateQueue(
+        () -> {
+          if (!ended) {
+            queuedReplyBytes += result.getByteCount();
+            queued.addFrames(result);
+          }
+        });
   }
 
   /** The next batch ends with one {@link FrameType#ACCEPTED} for the highest {@code sequence}. */

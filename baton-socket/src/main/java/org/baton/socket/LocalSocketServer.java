@@ -26,7 +26,10 @@ import org.slf4j.Logger;
 
 /** Authenticates clients on a Unix domain socket, and admits one at a time. */
 public final class LocalSocketServer implements AutoCloseable {
-  static final int PROTOCOL_VERSION = 3;
+  static final int PROTOCOL_VERSION = 4;
+
+  /** Has a shorter {@link FrameType#MESSAGE}, and no event of a later version. */
+  static final int OLDEST_VERSION = 3;
 
   private static final Logger LOG = PlainTextLogger.getLogger(LocalSocketServer.class);
   private static final int HELLO_TIMEOUT_SECONDS = 5;
@@ -140,10 +143,10 @@ public final class LocalSocketServer implements AutoCloseable {
         throw new ProtocolException("the connection did not start with HELLO");
       }
       int version = hello.getInt();
-      if (version != PROTOCOL_VERSION) {
+      if (version < OLDEST_VERSION || version > PROTOCOL_VERSION) {
         throw new HandshakeException(
             ErrorCode.UNSUPPORTED_VERSION,
-            "HELLO has protocol version %d, expected %d".formatted(version, PROTOCOL_VERSION));
+            "HELLO has protocol version %d, expected %d to %d".formatted(version, OLDEST_VERSION, PROTOCOL_VERSION));
       }
       if (!hello.getString().equals(config.group())) {
         throw new HandshakeException(
@@ -151,7 +154,7 @@ public final class LocalSocketServer implements AutoCloseable {
       }
       boolean hasState = hello.getBoolean();
       hello.requireEnd();
-      return new ClientSession(channel, hasState, config.sendBufferBytes());
+      return new ClientSession(channel, version, hasState, config.sendBufferBytes());
     } catch (ProtocolException e) {
       throw new HandshakeException(ErrorCode.PROTOCOL_VIOLATION, e.getMessage());
     }

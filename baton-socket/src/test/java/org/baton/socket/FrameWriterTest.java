@@ -24,7 +24,7 @@ class FrameWriterTest {
   private record TestMessage(long index, Peer sender, long sequence, ByteBuffer payload)
       implements Message {}
 
-  private final FrameWriter writer = new FrameWriter();
+  private final FrameWriter writer = new FrameWriter(LocalSocketServer.OLDEST_VERSION);
   private final ExecutorService executor = Executors.newCachedThreadPool();
 
   @AfterEach

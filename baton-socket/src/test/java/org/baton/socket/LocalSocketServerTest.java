@@ -108,7 +108,7 @@ class LocalSocketServerTest extends SocketTestBase {
   @ParameterizedTest
   @CsvSource({
     "00000004 01 00000002, UNSUPPORTED_VERSION, protocol version 2",
-    "00000004 01 00000004, UNSUPPORTED_VERSION, protocol version 4",
+    "00000004 01 00000005, UNSUPPORTED_VERSION, protocol version 5",
     "0000000a 01 00000003 00000001 78 01, WRONG_GROUP, group 'test'",
     "00000008 01 00000003 ffffffff, PROTOCOL_VIOLATION, needs 4294967295",
     "00000000 04, PROTOCOL_VIOLATION, did not start with HELLO",

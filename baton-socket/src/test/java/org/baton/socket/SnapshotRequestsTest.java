@@ -13,7 +13,7 @@ class SnapshotRequestsTest {
   /** A protocol violation would replace the TERMINATED frame that follows the close. */
   @Test
   void discardsAnAnswerThatArrivesAfterClose() throws ProtocolException {
-    var requests = new SnapshotRequests(new FrameWriter());
+    var requests = new SnapshotRequests(new FrameWriter(LocalSocketServer.OLDEST_VERSION));
     Snapshot snapshot = requests.requestSnapshot();
     requests.close();
 

@@ -26,6 +26,9 @@ abstract class SocketTestBase {
   ClientSession session;
   Member member;
 
+  /** The protocol version of the next client. */
+  int version = LocalSocketServer.OLDEST_VERSION;
+
   private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
 
   static MemberConfig createConfig(String... seeds) {
@@ -65,7 +68,7 @@ abstract class SocketTestBase {
   TestClient connectClient() throws IOException {
     TestClient connected = addResource(new TestClient(path));
     connected.writeFrames(
-        TestClient.createHello(LocalSocketServer.PROTOCOL_VERSION, TestClient.GROUP));
+        TestClient.createHello(version, TestClient.GROUP));
     return connected;
   }
 
