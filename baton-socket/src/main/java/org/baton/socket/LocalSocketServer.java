@@ -146,7 +146,8 @@ public final class LocalSocketServer implements AutoCloseable {
       if (version < OLDEST_VERSION || version > PROTOCOL_VERSION) {
         throw new HandshakeException(
             ErrorCode.UNSUPPORTED_VERSION,
-            "HELLO has protocol version %d, expected %d to %d".formatted(version, OLDEST_VERSION, PROTOCOL_VERSION));
+            "HELLO has protocol version %d, expected %d to %d"
+                .formatted(version, OLDEST_VERSION, PROTOCOL_VERSION));
       }
       if (!hello.getString().equals(config.group())) {
         throw new HandshakeException(

@@ -20,7 +20,9 @@ class SocketBufferTest extends SocketTestBase {
     client = addResource(new TestClient(socketPath));
     SocketChannel channel = addResource(listener.accept());
     int defaultBytes = channel.getOption(SO_SNDBUF);
-    session = new ClientSession(channel, LocalSocketServer.OLDEST_VERSION, true, createConfig().sendBufferBytes());
+    session =
+        new ClientSession(
+            channel, LocalSocketServer.OLDEST_VERSION, true, createConfig().sendBufferBytes());
     member = addResource(foundGroup(session));
     session.attach(member);
     client.skipTo(FrameType.VIEW);

@@ -67,8 +67,7 @@ abstract class SocketTestBase {
 
   TestClient connectClient() throws IOException {
     TestClient connected = addResource(new TestClient(path));
-    connected.writeFrames(
-        TestClient.createHello(version, TestClient.GROUP));
+    connected.writeFrames(TestClient.createHello(version, TestClient.GROUP));
     return connected;
   }
 
