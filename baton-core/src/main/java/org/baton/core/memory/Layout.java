@@ -11,7 +11,12 @@ final class Layout {
   static final int SLOT_COUNT = 2 * CACHE_LINE_WORDS;
   static final int ATTACH_COUNT = SLOT_COUNT + 1;
   static final int LOG_CHUNK_COUNT = SLOT_COUNT + 2;
-  private static final int NODE_WORDS = 3 * CACHE_LINE_WORDS;
+  static final int CACHE_END_PAGE = 3 * CACHE_LINE_WORDS;
+  static final int CACHE_REFUSED_SLOT = CACHE_END_PAGE + 1;
+  static final int CACHE_BATCHES = 4 * CACHE_LINE_WORDS;
+  static final int CACHE_BATCH_COUNT = 128;
+  static final int CACHE_BATCH_WORDS = 3;
+  private static final int NODE_WORDS = CACHE_BATCHES + CACHE_BATCH_COUNT * CACHE_BATCH_WORDS;
 
   // The words of a slot. A sender writes to the second cache line for each message.
   static final int MEMBER_ID = 0;
@@ -29,6 +34,7 @@ final class Layout {
   static final int WAKE_UP_DELAY = RUNS_START + 4;
   static final int IS_POLLING = RUNS_START + 5;
   static final int IS_TERMINATING = RUNS_START + 6;
+  static final int CACHE_DEMAND = RUNS_START + 7;
   static final int PINS = 2 * CACHE_LINE_WORDS;
   static final int STATES = 3 * CACHE_LINE_WORDS;
   static final int STATE_WORDS = CACHE_LINE_WORDS;

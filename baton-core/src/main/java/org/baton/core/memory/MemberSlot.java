@@ -164,6 +164,7 @@ public final class MemberSlot {
     set(Layout.IS_DELIVERING, 0);
     set(Layout.IS_POLLING, 0);
     set(Layout.IS_TERMINATING, 0);
+    set(Layout.CACHE_DEMAND, 0);
     requestRing.clear();
     runRing.clear();
     for (int index = 0; index < Pin.COUNT_PER_SLOT; index++) {
@@ -217,7 +218,7 @@ public final class MemberSlot {
         + (version % 2) * Layout.REPORT_ENTRY_BYTES;
   }
 
-  private long get(int field) {
+  long get(int field) {
     return region.getWord(Layout.getSlotWord(slotIndex, field));
   }
 }

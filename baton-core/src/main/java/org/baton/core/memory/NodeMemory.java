@@ -61,9 +61,9 @@ public final class NodeMemory implements AutoCloseable {
         .anyMatch(region::isThreadAlive);
   }
 
-  /** Returns a new view of the node's cache, whose first write goes to the cache's start. */
+  /** Returns a new view of the node's cache. */
   public NodeCache openCache() {
-    return new NodeCache(region);
+    return new NodeCache(this, region);
   }
 
   public long getNodeId() {
@@ -353,7 +353,7 @@ public final class NodeMemory implements AutoCloseable {
     closeRegionIfUnused();
   }
 
-  private synchronized void setOwnWord(int field, long value) {
+  synchronized void setOwnWord(int field, long value) {
     if (!closed) {
       self.set(field, value);
     }

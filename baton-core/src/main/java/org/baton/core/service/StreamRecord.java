@@ -70,16 +70,14 @@ public sealed interface StreamRecord {
   /**
    * The node's periodic record.
    *
-   * @param laggardIds the node's running members that have dropped slots
    * @param consumedSlot see {@link Command.Checkpoint#consumedSlot}
    */
   record Status(
       boolean throttled,
       List<ArchiveMember> archiveMembers,
-      List<Long> laggardIds,
       long consumedSlot)
       implements Notice {
-    public static final Status INITIAL = new Status(false, List.of(), List.of(), 0);
+    public static final Status INITIAL = new Status(false, List.of(), 0);
   }
 
   /**

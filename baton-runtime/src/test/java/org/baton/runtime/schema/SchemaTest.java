@@ -30,7 +30,7 @@ class SchemaTest {
 
   /** Two releases share no memory, so the records of these classes belong to no level. */
   private static final Set<String> SHARED_MEMORY_USERS =
-      Set.of("ReportCodec", "RingMessages", "StreamEncoder", "TakeoverLog");
+      Set.of("CachedSlots", "ReportCodec", "RingMessages", "StreamEncoder", "TakeoverLog");
 
   private static final List<CodecUse> USES = new ArrayList<>();
 

@@ -338,6 +338,9 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
     if (slot != null) {
       return () -> consumeSlot(slot);
     }
+    if (backlog.isCacheReadable()) {
+      return backlog::readCachedSlot;
+    }
     if (!backlog.hasGap()) {
       snapshotDelay.reset();
     }

@@ -9,7 +9,9 @@ import java.util.function.LongSupplier;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.member.history.CatchUpPort;
-import org.baton.core.member.history.HistoryEntry;
+import org.baton.core.member.history.CachedSlots;
+import org.baton.core.member.history.FetchedSlot;
+import org.baton.core.system.Counters;
 import org.baton.core.member.transfer.SnapshotPosition;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.ArchivePosition;
@@ -31,10 +33,13 @@ public final class SlotBacklog implements CatchUpPort {
 
   private final Peer self;
   private final Runnable onBatchAdded;
-  private final ArrayDeque<HistoryEntry> fetched = new ArrayDeque<>();
+  private final ArrayDeque<FetchedSlot> fetched = new ArrayDeque<>();
   private final SlotQueue queue = new SlotQueue();
   private SlotMemory memory = _ -> null;
 
+  private @Nullable CachedSlots cache;
+  private boolean isCacheReadable;
+  private Counters.Counter fetchedMessages = new Counters().register("");
   private Runnable onGapChanged = () -> {};
   private LongSupplier maxPrivateBytes = () -> Long.MAX_VALUE;
 
@@ -146,7 +151,7 @@ public final class SlotBacklog implements CatchUpPort {
     SnapshotPosition current = requireNonNull(position);
     long emptyEndSlot =
         !fetched.isEmpty()
-            ? fetched.element().position().slotIndex() - 1
+            ? fetched.element().slot().getSlotIndex() - 1
             : hasGap() ? 0 : removedSlot;
     if (Math.min(emptyEndSlot, maxSlot) > current.slotIndex()) {
       current = new SnapshotPosition(Math.min(emptyEndSlot, maxSlot), current.lastIndex());
@@ -161,6 +166,10 @@ public final class SlotBacklog implements CatchUpPort {
       return takeFetchedSlot();
     }
     ExecutedSlot slot = hasGap() ? null : queue.peekSlot();
+    if (cache != null && !hasGap()) {
+      cache.releaseBuffer();
+      cache = null;
+    }
     if (slot == null) {
       return null;
     }
@@ -175,13 +184,36 @@ public final class SlotBacklog implements CatchUpPort {
   }
 
   private ExecutedSlot takeFetchedSlot() {
-    HistoryEntry entry = fetched.remove();
-    unpinSlot = entry::release;
-    takenSlot = entry.position().slotIndex();
+    FetchedSlot next = fetched.remove();
+    unpinSlot = next.release();
+    takenSlot = next.slot().getSlotIndex();
     if (takenSlot == lastBatchStartSlot) {
       onGapChanged.run();
     }
-    return entry.slot().toExecutedSlot(entry.position());
+    return next.slot();
+  }
+
+  /** Tells whether {@link #readCachedSlot} may have a result. */
+  synchronized boolean isCacheReadable() {
+    return isCacheReadable && cache != null && hasGap();
+  }
+
+  /** Copies the gap's next slot without the lock. Called while no slot is fetched or in use. */
+  void readCachedSlot() {
+    CachedSlots source;
+    long afterSlot;
+    synchronized (this) {
+      source = requireNonNull(cache);
+      afterSlot = getGapStart().slotIndex();
+    }
+    FetchedSlot next = source.readSlot(afterSlot);
+    synchronized (this) {
+      isCacheReadable = next != null;
+      if (next != null) {
+        addFetchedSlot(next);
+        updateProgress();
+      }
+    }
   }
 
   /** Tells whether the application's next slots are from the history. */
@@ -211,8 +243,11 @@ public final class SlotBacklog implements CatchUpPort {
   /** Ends the validity of the slot in use, and forgets the others. */
   synchronized void clear() {
     dropSlots(Long.MAX_VALUE);
-    fetched.forEach(HistoryEntry::release);
+    fetched.forEach(it -> it.release().run());
     fetched.clear();
+    if (cache != null) {
+      cache.releaseBuffer();
+    }
     unpinSlot();
   }
 
@@ -227,32 +262,56 @@ public final class SlotBacklog implements CatchUpPort {
     if (position == null || !hasGap() || takenSlot < lastBatchStartSlot) {
       return Optional.empty();
     }
-    ArchivePosition start =
-        obtainedEnd.slotIndex() > position.slotIndex()
-            ? obtainedEnd
-            : new ArchivePosition(position.slotIndex(), position.lastIndex());
-    return Optional.of(new Gap(start, gapEndSlot));
+    return Optional.of(new Gap(getGapStart(), gapEndSlot));
   }
 
   @Override
-  public void addEntries(List<HistoryEntry> entries) {
+  public synchronized void countFetchedMessages(Counters.Counter counter) {
+    fetchedMessages = counter;
+  }
+
+  @Override
+  public void addFetchedSlots(List<FetchedSlot> slots) {
     synchronized (this) {
       lastBatchStartSlot = fetched.isEmpty() ? 0 : obtainedEnd.slotIndex();
-      for (HistoryEntry entry : entries) {
-        if (!hasGap()) {
-          entry.release();
-          continue;
-        }
-        fetched.add(entry);
-        obtainedEnd = entry.position();
-        if (entry.slot().state().filter(it -> !it.membership().contains(self)).isPresent()) {
-          // The stream has omitted this member's removal, and the slots that follow it.
-          gapEndSlot = obtainedEnd.slotIndex();
-        }
-      }
+      slots.forEach(this::addFetchedSlot);
       updateProgress();
     }
     onBatchAdded.run();
+  }
+
+  @Override
+  public void resumeReading(CachedSlots newCache) {
+    synchronized (this) {
+      if (isCacheReadable && cache != null) {
+        return;
+      }
+      cache = newCache;
+      isCacheReadable = true;
+    }
+    onBatchAdded.run();
+  }
+
+  private void addFetchedSlot(FetchedSlot next) {
+    ExecutedSlot slot = next.slot();
+    if (!hasGap() || slot.getSlotIndex() <= getGapStart().slotIndex()) {
+      next.release().run();
+      return;
+    }
+    fetched.add(next);
+    fetchedMessages.add(slot.getMessageCount());
+    obtainedEnd = new ArchivePosition(slot.getSlotIndex(), slot.getLastIndex());
+    if (next.state().filter(it -> !it.membership().contains(self)).isPresent()) {
+      // The stream has omitted this member's removal, and the slots that follow it.
+      gapEndSlot = obtainedEnd.slotIndex();
+    }
+  }
+
+  private ArchivePosition getGapStart() {
+    SnapshotPosition current = requireNonNull(position);
+    return obtainedEnd.slotIndex() > current.slotIndex()
+        ? obtainedEnd
+        : new ArchivePosition(current.slotIndex(), current.lastIndex());
   }
 
   private boolean mayNeedHistory() {

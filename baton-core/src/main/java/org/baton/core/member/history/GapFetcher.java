@@ -19,31 +19,41 @@ import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
- * Fetches the gap in this member's backlog. It retries for as long as the member runs, because the
+ * Obtains the gap in this member's backlog, through the {@link HistoryProxy} if the node has other
+ * members. It retries for as long as the member runs, because the
  * group may need its vote, and evicts it once its application has consumed nothing for too long.
  */
 final class GapFetcher {
   private static final Logger LOG = PlainTextLogger.getLogger(GapFetcher.class);
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
 
-  /** The member that fetches for the whole node, and the cache that it fills. */
-  record Proxy(Peer member, NodeCache cache) {}
+  /** In this period a member with a gap looks at the cache, and publishes its demand. */
+  private static final long POLL_INTERVAL_NANOS = TIMING.getTickIntervalNanos() / 2;
 
-  private final Peer self;
-  private final ByteBufAllocator allocator;
+  /** A member that the proxy has not served for this long fetches a batch, to escape eviction. */
+  private static final long MAX_WAIT_NANOS = TIMING.getProbationNanos();
+
+  /** For this long a member fetches for itself after the cache has lost or refused its slot. */
+  private static final long BYPASS_NANOS = TIMING.getProgressTimeoutNanos() / 2;
+
+  private record SharedParts(NodeCache cache, CachedSlots slots, HistoryProxy proxy) {}
+
+  private final LocalMember local;
   private final EntryWorker worker;
   private final CatchUpPort backlog;
   private final HistoryReader reader;
-  private final HistoryClient proxyClient;
-  private final Supplier<Optional<Proxy>> proxyFinder;
+  private final HistoryReader proxyReader;
+  private final Supplier<NodeCache> cacheOpener;
   private final Consumer<Termination> terminator;
   private final Clock clock;
   private final Timer timer;
   private final Backoff backoff = new Backoff(TIMING.getGracePeriodNanos());
-  private final Counters.Counter fetchedMessages;
+  private final Timer pollTimer;
+  private @Nullable SharedParts sharedParts;
   private Generation generation = HistoryReader.MEMORY_ONLY;
   private boolean isFetching;
   private boolean isFailing;
@@ -53,26 +63,33 @@ final class GapFetcher {
   /** When the first attempt for the next batch started. */
   private long firstAttemptNanos;
 
+  // The last poll that found a gap.
+  private long polledSlot = -1;
+  private long cachedEndSlot;
+  private long progressNanos;
+  private long bypassEndNanos;
+
   GapFetcher(
       ModuleContext context,
       LocalMember local,
       CatchUpPort backlog,
-      HistoryReader reader,
+      Supplier<HistoryReader> readerFactory,
       EntryWorker worker,
-      HistoryClient proxyClient,
-      Supplier<Optional<Proxy>> proxyFinder,
+      Supplier<NodeCache> cacheOpener,
       Consumer<Termination> terminator) {
-    this.self = local.self();
-    this.allocator = local.platform().getNetwork().getAllocator();
+    this.local = local;
     this.worker = worker;
     this.backlog = backlog;
-    this.reader = reader;
-    this.proxyClient = proxyClient;
-    this.proxyFinder = proxyFinder;
+    this.reader = readerFactory.get();
+    this.proxyReader = readerFactory.get();
+    this.cacheOpener = cacheOpener;
     this.terminator = terminator;
     clock = context.require(Clock.SERVICE);
     timer = new Timer(context, this::resumeFetching);
-    fetchedMessages = local.counters().register("history_messages_fetched");
+    pollTimer = new Timer(context, this::fetchNextBatch);
+    bypassEndNanos = clock.getNanos();
+    proxyReader.disableDecompression();
+    backlog.countFetchedMessages(local.counters().register("history_messages_fetched"));
   }
 
   void setGeneration(Generation value) {
@@ -83,72 +100,92 @@ final class GapFetcher {
     return hasLostGap;
   }
 
-  /** Does nothing during a fetch, or unless the backlog needs a batch. */
+  /** Frees the proxy's entries. Called when the member terminates. */
+  void close() {
+    if (sharedParts != null) {
+      sharedParts.proxy.discardEntries();
+    }
+  }
+
+  /** Does nothing unless the backlog needs slots. */
   void fetchNextBatch() {
-    CatchUpPort.Gap gap = isFetching ? null : backlog.findGap().orElse(null);
-    if (gap == null) {
+    CatchUpPort.Gap gap = backlog.findGap().orElse(null);
+    if (gap == null && sharedParts == null) {
+      return;
+    }
+    SharedParts shared = getSharedParts();
+    long nowNanos = clock.getNanos();
+    if (gap != null
+        && !isFailing
+        && nowNanos - bypassEndNanos >= 0
+        && shared.cache.hasOtherMembers()) {
+      pollCache(shared, gap, nowNanos);
+    } else {
+      polledSlot = -1;
+      cachedEndSlot = 0;
+      shared.cache.setDemand(0, 0);
+      if (gap != null) {
+        fetchFromSources(gap);
+      }
+    }
+    shared.proxy.pollDemands(generation);
+  }
+
+  private void pollCache(SharedParts shared, CatchUpPort.Gap gap, long nowNanos) {
+    long afterSlot = gap.position().slotIndex();
+    progressNanos = afterSlot == polledSlot ? progressNanos : nowNanos;
+    polledSlot = afterSlot;
+    shared.cache.setDemand(afterSlot, gap.lastSlot());
+    pollTimer.scheduleIfIdle(POLL_INTERVAL_NANOS);
+    List<NodeCache.Batch> batches = shared.cache.listBatchesAfter(afterSlot);
+    if (!batches.isEmpty()) {
+      cachedEndSlot = batches.getLast().lastSlot();
+      backlog.resumeReading(shared.slots);
+    } else if (afterSlot < cachedEndSlot || shared.cache.isRefused(afterSlot)) {
+      bypassEndNanos = nowNanos + BYPASS_NANOS;
+    }
+    if (nowNanos - progressNanos > MAX_WAIT_NANOS) {
+      // The proxy uses the link for a member that is further behind, or the copy is damaged.
+      progressNanos = nowNanos;
+      reader.resetBatchSize();
+      fetchFromSources(gap);
+    } else if (!isFetching) {
+      reader.discardBatches();
+    }
+  }
+
+  private SharedParts getSharedParts() {
+    if (sharedParts == null) {
+      NodeCache cache = cacheOpener.get();
+      sharedParts =
+          new SharedParts(
+              cache,
+              new CachedSlots(cache, local.platform().getNetwork().getAllocator()),
+              new HistoryProxy(local, cache, proxyReader, worker));
+    }
+    return sharedParts;
+  }
+
+  private void fetchFromSources(CatchUpPort.Gap gap) {
+    if (isFetching) {
       return;
     }
     isFetching = true;
     firstAttemptNanos = isFailing ? firstAttemptNanos : clock.getNanos();
-    proxyFinder
-        .get()
-        .ifPresentOrElse(proxy -> fetchFromProxy(gap, proxy), () -> fetchFromSources(gap));
-  }
-
-  private void fetchFromProxy(CatchUpPort.Gap gap, Proxy proxy) {
-    long startNanos = clock.getNanos();
-    proxyClient.setSources(List.of(proxy.member()));
-    proxyClient.sendRequest(
-        new HistoryRequest.ProxiedEntries(generation, gap.position(), gap.lastSlot()),
-        (reply, _) -> copySharedEntries(gap, reply, proxy.cache()),
-        _ -> {
-          if (clock.getNanos() - startNanos > TIMING.getGracePeriodNanos()) {
-            // The proxy uses the link for a member that is further behind.
-            reader.resetBatchSize();
-          }
-          fetchFromSources(gap);
-        });
-  }
-
-  private void copySharedEntries(CatchUpPort.Gap gap, InputStream reply, NodeCache cache) {
-    List<HistoryEntry> entries = new ArrayList<>();
-    worker.run(
-        entries,
-        () -> {
-          try (reply) {
-            for (SharedEntry entry :
-                HistoryProxy.REPLY_CODEC.decode(reply.readAllBytes()).entries()) {
-              entries.add(entry.readFrom(cache, allocator));
-            }
-          }
-        },
-        _ -> {
-          if (entries.isEmpty()) {
-            fetchFromSources(gap);
-          } else {
-            reader.discardBatches();
-            addBatch(gap, entries);
-          }
-        });
-  }
-
-  private void fetchFromSources(CatchUpPort.Gap gap) {
     reader.fetchEntries(
         generation,
         HistoryStart.after(gap.position()),
         gap.lastSlot(),
-        entries -> addBatch(gap, entries),
+        this::addBatch,
         failure -> onFailure(gap, failure));
   }
 
-  private void addBatch(CatchUpPort.Gap gap, List<HistoryEntry> entries) {
+  private void addBatch(List<HistoryEntry> entries) {
     isFailing = false;
     hasWarned = false;
     hasLostGap = false;
     backoff.reset();
-    fetchedMessages.add(entries.getLast().position().lastIndex() - gap.position().lastIndex());
-    backlog.addEntries(entries);
+    backlog.addFetchedSlots(entries.stream().map(FetchedSlot::from).toList());
     resumeFetching();
   }
 
@@ -177,7 +214,7 @@ final class GapFetcher {
       terminator.accept(new Termination(Termination.Cause.EVICTED, "it cannot read " + problem));
     } else if (waitNanos > TIMING.toleratedPauseNanos() && !hasWarned) {
       hasWarned = true;
-      LOG.warn("{} cannot read {}", self, problem);
+      LOG.warn("{} cannot read {}", local.self(), problem);
     }
     timer.schedule(backoff.recordAttempt(TIMING.getResponseTimeoutNanos()));
   }

@@ -44,7 +44,6 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final FileTransfer<HistoryRequest> transfer;
 
   private final HistoryClient backfillClient;
-  private final HistoryClient proxyClient;
 
   private final EntryWorker worker;
   private final Clock clock;
@@ -54,9 +53,6 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
 
   private final Optional<DiskParts> diskParts;
   private List<Peer> sources = List.of();
-  private @Nullable Roster roster;
-  private long delegateId;
-  private @Nullable NodeCache nodeCache;
 
   public HistoryModule(
       ModuleContext context,
@@ -82,7 +78,6 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
 
     transfer.setSilenceTimeout(TimingConfig.DEFAULT.toleratedPauseNanos());
     backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
-    proxyClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
 
     worker = new EntryWorker(local.platform(), protocolExecutor);
     var budget = new ExportBudget(context, local.platform(), protocolExecutor);
@@ -91,22 +86,9 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             request instanceof HistoryRequest.Entries
                 ? budget
                 : local.platform().getBackgroundExecutor());
-    var proxy = new HistoryProxy(context, createReader(), worker, this::getNodeCache);
-    transfer.setProxy(
-        request ->
-            request instanceof HistoryRequest.ProxiedEntries range && roster != null
-                ? Optional.of(proxy.requestEntries(range))
-                : Optional.empty());
     fetcher =
         new GapFetcher(
-            context,
-            local,
-            backlog,
-            createReader(),
-            worker,
-            proxyClient,
-            this::findProxy,
-            terminator);
+            context, local, backlog, this::createReader, worker, node::openCache, terminator);
     keeperBackfill = new KeeperBackfill(context, memoryHistory, createReader(), worker);
     diskParts = retention.map(it -> createDiskParts(context, protocolExecutor, it));
     backlog.limitMemory(
@@ -145,16 +127,14 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   /** Frees the history in memory, and the spooled files. Called when the member terminates. */
   public void close() {
     worker.close();
+    fetcher.close();
     readers.forEach(HistoryReader::discardBatches);
     transfer.close();
     memoryHistory.close();
   }
 
   @Override
-  public void onState(GroupState state, Roster newRoster) {
-    roster = newRoster;
-    delegateId = state.membership().findNodeOf(local.self().id()).orElseThrow().delegate().id();
-    proxyClient.removeSources(it -> newRoster.findMember(it.id()) == null);
+  public void onState(GroupState state, Roster roster) {
     List<Peer> latest = HistorySources.listSources(state, local.self());
     if (!latest.equals(sources)) {
       sources = latest;
@@ -196,26 +176,5 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     return node.getStatus().archiveMembers().stream()
         .anyMatch(
             it -> it.member().equals(local.self()) && it.state() == ArchiveMember.State.SYNCED);
-  }
-
-  /**
-   * One of a node's laggards fetches for all. It is not the delegate, whose turns the others wait
-   * for.
-   */
-  private Optional<GapFetcher.Proxy> findProxy() {
-    List<Long> laggardIds = node.getStatus().laggardIds();
-    if (roster == null || laggardIds.size() < 2) {
-      return Optional.empty();
-    }
-    long proxyId = laggardIds.get(laggardIds.getFirst() == delegateId ? 1 : 0);
-    return Optional.ofNullable(roster.findMember(proxyId))
-        .map(member -> new GapFetcher.Proxy(member, getNodeCache()));
-  }
-
-  private NodeCache getNodeCache() {
-    if (nodeCache == null) {
-      nodeCache = node.openCache();
-    }
-    return nodeCache;
   }
 }

@@ -1,188 +1,180 @@
 package org.baton.core.member.history;
 
-import java.util.ArrayDeque;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
-import java.util.function.Supplier;
-import org.baton.api.Snapshot;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.baton.core.memory.NodeCache;
+import org.baton.core.memory.NodeCache.Batch;
+import org.baton.core.memory.NodeCache.Demand;
 import org.baton.core.state.Generation;
+import org.baton.core.system.LocalMember;
+import org.baton.core.timing.Backoff;
 import org.baton.core.timing.TimingConfig;
-import org.baton.spi.ModuleContext;
-import org.baton.spi.codec.Codec;
-import org.baton.spi.service.Clock;
-import org.baton.spi.service.Timer;
 
 /**
- * Fetches slots for all lagging members of this member's node, so that they cross the host's link
- * and are decompressed once. Its replies refer to the {@link NodeCache}. It serves the lowest
- * position first. The members therefore converge, and then read the same cached batches.
+ * Fills the {@link NodeCache} for all members of the node that have a gap, so that each slot crosses
+ * the host's link and is decompressed once. The first of those members does that, which is the
+ * delegate only if it is the only one. It serves the lowest position first, and lets the others wait
+ * for that member. They therefore converge, and stay within the cache's size of each other.
  */
 final class HistoryProxy {
-  /** The consecutive entries that a reply lists. */
-  record Reply(List<SharedEntry> entries) {}
+  private static final TimingConfig TIMING = TimingConfig.DEFAULT;
 
-  static final Codec<Reply> REPLY_CODEC = Codec.of(Reply.class);
+  /** The size of one write, and the size below which the batches ahead of a member need another. */
+  private static final long STEP_BYTES = NodeCache.CAPACITY_BYTES / 4;
 
-  private static final long MAX_WRITE_BYTES =
-      (long) HistoryReader.MAX_EXPANSION * HistoryReader.MAX_BATCH_BYTES;
+  /** A batch is readable once it is complete, so a write consists of several. */
+  private static final long MIN_BATCH_BYTES = 1 << 20;
 
-  /**
-   * A member that waits longer gets no entries, so that it fetches a few itself and is not evicted.
-   */
-  private static final long MAX_WAIT_NANOS = TimingConfig.DEFAULT.getProgressTimeoutNanos() / 5;
+  /** A slow application can make the others wait for this long, and for this part of the time. */
+  private static final long MAX_HOLD_NANOS = TIMING.getMaxHealthySilenceNanos();
 
-  private static final long TICK_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
-  private static final Snapshot NO_ENTRIES = output -> output.write(0);
+  private static final int HOLD_DIVISOR = 4;
 
-  private record Request(
-      HistoryRequest.ProxiedEntries range, long receivedNanos, CompletableFuture<Snapshot> reply) {
-    long getAfterSlot() {
-      return range.position().slotIndex();
-    }
-  }
-
-  private record CachedBatch(Generation generation, List<SharedEntry> entries) {}
-
-  private final Clock clock;
-  private final EntryWorker worker;
-  private final Supplier<NodeCache> nodeCacheSupplier;
+  private final LocalMember local;
+  private final ByteBufAllocator allocator;
+  private final NodeCache cache;
   private final HistoryReader reader;
-  private final Timer timer;
-  private final List<Request> requests = new ArrayList<>();
-  private final ArrayDeque<CachedBatch> cache = new ArrayDeque<>();
-  private boolean isFetching;
-  private long lastRequestNanos;
+  private final EntryWorker worker;
+  private final Backoff backoff = new Backoff(TIMING.getGracePeriodNanos());
 
-  /** The highest durable slot that a request has named. */
+  /** The consecutive entries that were fetched, and did not fit the last write. */
+  private List<HistoryEntry> unwritten = List.of();
+
+  private Generation generation = HistoryReader.MEMORY_ONLY;
+  private boolean isBusy;
+  private long retryNanos;
+  private long pollNanos;
+  private long holdBudgetNanos = MAX_HOLD_NANOS;
+  private boolean isHolding;
+
+  /** The highest durable slot that a member has named. */
   private long lastSlot;
 
-  /** After the node's cache has refused a batch, each member fetches its own until this time. */
-  private long suspendedUntilNanos = Long.MIN_VALUE;
-
-  // Until this time, the link is kept for the next request of the member that reads up to this
-  // slot.
-  private long reservedEndSlot;
-  private long reservedUntilNanos = Long.MIN_VALUE;
-
-  HistoryProxy(
-      ModuleContext context,
-      HistoryReader reader,
-      EntryWorker worker,
-      Supplier<NodeCache> nodeCacheSupplier) {
-    this.clock = context.require(Clock.SERVICE);
-    this.worker = worker;
-    this.nodeCacheSupplier = nodeCacheSupplier;
+  HistoryProxy(LocalMember local, NodeCache cache, HistoryReader reader, EntryWorker worker) {
+    this.local = local;
+    this.allocator = local.platform().getNetwork().getAllocator();
+    this.cache = cache;
     this.reader = reader;
-    this.timer = new Timer(context, this::expireRequests);
+    this.worker = worker;
+    pollNanos = local.platform().nanoTime();
+    retryNanos = pollNanos;
   }
 
-  CompletionStage<Snapshot> requestEntries(HistoryRequest.ProxiedEntries range) {
-    lastRequestNanos = clock.getNanos();
-    lastSlot = Math.max(lastSlot, range.lastSlot());
-    var request = new Request(range, lastRequestNanos, new CompletableFuture<>());
-    if (lastRequestNanos < suspendedUntilNanos) {
-      request.reply().complete(NO_ENTRIES);
-    } else if (!tryAnswer(request)) {
-      requests.add(request);
-      fetchNextBatch();
-    }
-    timer.scheduleIfIdle(TICK_NANOS);
-    return request.reply();
-  }
-
-  private boolean tryAnswer(Request request) {
-    for (CachedBatch batch : cache.reversed()) {
-      if (!batch.generation().equals(request.range().generation())
-          || batch.entries().getFirst().previous().slotIndex() > request.getAfterSlot()) {
-        continue;
-      }
-      List<SharedEntry> entries =
-          batch.entries().stream()
-              .dropWhile(entry -> entry.position().slotIndex() <= request.getAfterSlot())
-              .takeWhile(entry -> entry.position().slotIndex() <= request.range().lastSlot())
-              .toList();
-      if (!entries.isEmpty()) {
-        request
-            .reply()
-            .complete(
-                output -> {
-                  output.write(1);
-                  output.write(REPLY_CODEC.encode(new Reply(entries)));
-                });
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void fetchNextBatch() {
-    Request first =
-        requests.stream().min(Comparator.comparingLong(Request::getAfterSlot)).orElse(null);
-    long startNanos = clock.getNanos();
-    if (isFetching
-        || first == null
-        || (first.getAfterSlot() > reservedEndSlot && startNanos < reservedUntilNanos)) {
+  /** Starts the next write, if this member is the proxy and one is due. */
+  void pollDemands(Generation latest) {
+    generation = latest;
+    long elapsedNanos = local.platform().nanoTime() - pollNanos;
+    pollNanos += elapsedNanos;
+    holdBudgetNanos += elapsedNanos / HOLD_DIVISOR - (isHolding ? elapsedNanos : 0);
+    holdBudgetNanos = Math.min(holdBudgetNanos, MAX_HOLD_NANOS);
+    isHolding = false;
+    if (isBusy) {
       return;
     }
-    isFetching = true;
-    reader.fetchEntries(
-        first.range().generation(),
-        HistoryStart.after(first.range().position()),
-        lastSlot,
-        entries -> shareEntries(first, entries, startNanos),
-        _ -> finishFetch(first, List.of(), startNanos));
+    List<Demand> demands = cache.listDemands(TIMING.toleratedPauseNanos());
+    if (demands.isEmpty() || demands.getFirst().memberId() != local.self().id()) {
+      discardEntries();
+      reader.discardBatches();
+    } else if (pollNanos - retryNanos >= 0) {
+      demands.forEach(demand -> lastSlot = Math.max(lastSlot, demand.lastSlot()));
+      demands.sort(Comparator.comparingLong(Demand::afterSlot));
+      serveLowestDemand(demands);
+    }
   }
 
-  private void shareEntries(Request first, List<HistoryEntry> entries, long startNanos) {
-    NodeCache nodeCache = nodeCacheSupplier.get();
-    List<SharedEntry> shared = new ArrayList<>();
+  /** Frees the entries that no background task owns. */
+  void discardEntries() {
+    unwritten.forEach(HistoryEntry::release);
+    unwritten = List.of();
+  }
+
+  private void serveLowestDemand(List<Demand> demands) {
+    long lowerEndSlot = Long.MAX_VALUE;
+    boolean wouldOverwrite = false;
+    for (Demand demand : demands) {
+      List<Batch> batches = cache.listBatchesAfter(demand.afterSlot());
+      long endSlot = batches.isEmpty() ? demand.afterSlot() : batches.getLast().lastSlot();
+      if (endSlot < demand.lastSlot()
+          && batches.stream().mapToLong(Batch::getReservedBytes).sum() < STEP_BYTES) {
+        isHolding = holdBudgetNanos > 0 && (wouldOverwrite || lowerEndSlot < endSlot);
+        if (!isHolding) {
+          fetchEntries(endSlot);
+        }
+        return;
+      }
+      lowerEndSlot = endSlot < demand.lastSlot() ? Math.min(lowerEndSlot, endSlot) : lowerEndSlot;
+      wouldOverwrite |= batches.stream().anyMatch(it -> !cache.outlastsWrite(it, STEP_BYTES));
+    }
+  }
+
+  private void fetchEntries(long afterSlot) {
+    isBusy = true;
+    if (!unwritten.isEmpty() && unwritten.getFirst().previous().slotIndex() == afterSlot) {
+      writeEntries(afterSlot, unwritten);
+      return;
+    }
+    discardEntries();
+    reader.fetchEntries(
+        generation,
+        new HistoryStart(afterSlot, 0),
+        lastSlot,
+        entries -> writeEntries(afterSlot, entries),
+        failure -> onFailure(afterSlot, failure == HistoryFailure.NOT_RETAINED));
+  }
+
+  private void writeEntries(long afterSlot, List<HistoryEntry> entries) {
+    int count = 0;
+    for (long byteCount = 0; count < entries.size() && byteCount < STEP_BYTES / 4 * 3; count++) {
+      byteCount += countBlockBytes(entries.get(count));
+    }
+    List<HistoryEntry> written = List.copyOf(entries.subList(0, count));
+    unwritten = List.copyOf(entries.subList(count, entries.size()));
+    var isWritten = new AtomicBoolean();
     worker.run(
-        entries,
-        () -> shared.addAll(SharedEntry.writeAll(entries, nodeCache)),
+        written,
+        () -> isWritten.set(tryWriteBatches(written)),
         _ -> {
-          entries.forEach(HistoryEntry::release);
-          if (shared.isEmpty()) {
-            suspendedUntilNanos = clock.getNanos() + MAX_WAIT_NANOS;
+          written.forEach(HistoryEntry::release);
+          if (isWritten.get()) {
+            isBusy = false;
+            backoff.reset();
+            pollDemands(generation);
+          } else {
+            onFailure(afterSlot, true);
           }
-          finishFetch(first, shared, startNanos);
         });
   }
 
-  private void finishFetch(Request first, List<SharedEntry> entries, long startNanos) {
-    isFetching = false;
-    if (!entries.isEmpty()) {
-      cache.add(new CachedBatch(first.range().generation(), entries));
-      requests.removeIf(this::tryAnswer);
-      cache.removeIf(
-          it ->
-              !nodeCacheSupplier
-                  .get()
-                  .outlastsWrite(it.entries().getFirst().header(), MAX_WRITE_BYTES));
-      reservedEndSlot = entries.getLast().position().slotIndex();
-      long nowNanos = clock.getNanos();
-      reservedUntilNanos = nowNanos + Math.clamp(nowNanos - startNanos, TICK_NANOS, MAX_WAIT_NANOS);
+  /** Returns false unless the cache has taken the first batch. Runs in the background. */
+  private boolean tryWriteBatches(List<HistoryEntry> entries) {
+    for (int index = 0; index < entries.size(); ) {
+      int firstIndex = index;
+      List<NodeCache.Content> contents = new ArrayList<>();
+      for (long byteCount = 0; index < entries.size() && byteCount < MIN_BATCH_BYTES; index++) {
+        contents.add(CachedSlots.encodeEntry(entries.get(index), allocator));
+        byteCount += contents.getLast().byteCount();
+      }
+      if (!cache.tryWrite(entries.get(firstIndex).previous().slotIndex(), contents)) {
+        return firstIndex > 0;
+      }
     }
-    requests.remove(first);
-    first.reply().complete(NO_ENTRIES);
-    timer.scheduleIfIdle(TICK_NANOS);
-    fetchNextBatch();
+    return true;
   }
 
-  private void expireRequests() {
-    long minNanos = clock.getNanos() - MAX_WAIT_NANOS;
-    while (!requests.isEmpty() && requests.getFirst().receivedNanos() < minNanos) {
-      requests.removeFirst().reply().complete(NO_ENTRIES);
+  /** After a refusal, each member fetches for itself, and so learns the cause. */
+  private void onFailure(long afterSlot, boolean isRefusal) {
+    isBusy = false;
+    if (isRefusal) {
+      cache.markRefused(afterSlot);
     }
-    fetchNextBatch();
-    if (lastRequestNanos < minNanos && !isFetching) {
-      cache.clear();
-      reader.discardBatches();
-    } else {
-      timer.scheduleIfIdle(TICK_NANOS);
-    }
+    retryNanos =
+        local.platform().nanoTime() + backoff.recordAttempt(TIMING.getResponseTimeoutNanos());
+  }
+
+  private static long countBlockBytes(HistoryEntry entry) {
+    return entry.slot().listBlocks().stream().mapToLong(it -> it.getUncompressedByteCount()).sum();
   }
 }

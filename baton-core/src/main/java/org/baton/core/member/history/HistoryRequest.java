@@ -15,8 +15,4 @@ sealed interface HistoryRequest {
 
   /** The segment that has the entry at {@code end}, up to that entry. */
   record Segment(Generation generation, ArchivePosition end) implements HistoryRequest {}
-
-  /** Asks for a {@link HistoryProxy.Reply}, whose size the proxy chooses. */
-  record ProxiedEntries(Generation generation, ArchivePosition position, long lastSlot)
-      implements HistoryRequest {}
 }

@@ -45,7 +45,6 @@ public final class FileTransfer<F> {
     final ContentKey fileKey;
     final Content content;
     long requestedNanos;
-    boolean isProxied;
     BooleanSupplier hasProgress = () -> false;
 
     Export(Peer receiver, ContentKey fileKey, Content content) {
@@ -64,7 +63,6 @@ public final class FileTransfer<F> {
   private final Timer expiryTimer;
   private final List<Export> exports = new ArrayList<>();
   private final Map<Content, Runnable> completions = new HashMap<>();
-  private Function<F, Optional<CompletionStage<Snapshot>>> proxy = _ -> Optional.empty();
   private Function<F, Executor> exportExecutors;
   private long silenceTimeoutNanos = IDLE_TIMEOUT_NANOS;
   private long lastExportId;
@@ -90,14 +88,6 @@ public final class FileTransfer<F> {
     this.transfer = new ChunkTransfer(context, local, protocolExecutor, new TransferEvents());
     this.clock = context.require(Clock.SERVICE);
     this.expiryTimer = new Timer(context, this::expireIdleExports);
-  }
-
-  /**
-   * Lets {@code newProxy} supply the files for which it returns a result, later and on the protocol
-   * thread. Those do not count as uploads.
-   */
-  public void setProxy(Function<F, Optional<CompletionStage<Snapshot>>> newProxy) {
-    proxy = newProxy;
   }
 
   /** Replaces the background executor for reading each of this member's files. */
@@ -158,30 +148,24 @@ public final class FileTransfer<F> {
   /** A receiver that has crashed, or whose release was lost, soon stops counting. */
   private boolean canStartExport() {
     long minNanos = clock.getNanos() - TimingConfig.DEFAULT.getStallTimeoutNanos();
-    return exports.stream().filter(it -> !it.isProxied && it.requestedNanos > minNanos).count()
+    return exports.stream().filter(it -> it.requestedNanos > minNanos).count()
         < maxUploadCount;
   }
 
   private @Nullable Export tryStartExport(Peer receiver, ContentKey.File key) {
     F file = decodeFile(key.encodedId());
-    Optional<CompletionStage<Snapshot>> proxied = proxy.apply(file);
-    if (proxied.isEmpty() && !canStartExport()) {
+    if (!canStartExport()) {
       return null;
     }
     Content content = transfer.createContent(new ContentKey.Export(++lastExportId));
     content.enableMemoryFallback();
     Export export = new Export(receiver, key, content);
-    Consumer<Snapshot> producer =
-        snapshot -> {
-          if (snapshot instanceof MonitoredExport monitored) {
-            export.hasProgress = monitored.hasProgress();
-          }
-          content.produce(exportExecutors.apply(file), snapshot::writeTo);
-        };
-    proxied.ifPresentOrElse(
-        result -> result.thenAccept(producer), () -> producer.accept(capturer.apply(file)));
+    Snapshot snapshot = capturer.apply(file);
+    if (snapshot instanceof MonitoredExport monitored) {
+      export.hasProgress = monitored.hasProgress();
+    }
+    content.produce(exportExecutors.apply(file), snapshot::writeTo);
     expiryTimer.scheduleIfIdle(IDLE_TIMEOUT_NANOS);
-    export.isProxied = proxied.isPresent();
     exports.add(export);
     return export;
   }

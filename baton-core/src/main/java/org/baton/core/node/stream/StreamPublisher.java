@@ -38,7 +38,6 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
   private final Map<Class<?>, StreamRecord> lastingRecords = new LinkedHashMap<>();
   private final Archives archives;
   private final NodeMembers members;
-  private final PeerLiveness liveness;
   private final NodeLog log;
   private final StreamEncoder encoder;
   private final Timer statusTimer;
@@ -65,7 +64,6 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
     this.statusTimer = new Timer(context, () -> isStatusDue = true);
     this.tickTimer = new Timer(context, () -> isTickDue = true);
     this.members = context.require(NodeMembers.SERVICE);
-    this.liveness = context.require(PeerLiveness.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
     this.checkpointCount = local.counters().register("checkpoints");
@@ -131,7 +129,7 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
       isStatusDue = false;
       records.add(
           new StreamRecord.Status(
-              throttled, archives.describeMembers(), listLaggardIds(), consumedSlot));
+              throttled, archives.describeMembers(), consumedSlot));
     }
     records.addAll(closingRecords);
     closingRecords.clear();
@@ -161,13 +159,5 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
     if (concernsAll) {
       log.wakeFollowersAfterCommit();
     }
-  }
-
-  private List<Long> listLaggardIds() {
-    return members.listReports().stream()
-        .filter(report -> report.restored() && report.hasDroppedSlots())
-        .map(MemberReport::memberId)
-        .filter(liveness::isMemberRunning)
-        .toList();
   }
 }

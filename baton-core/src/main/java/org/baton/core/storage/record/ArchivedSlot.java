@@ -125,6 +125,10 @@ public record ArchivedSlot(
     return CODEC.encode(new Header(eventsBefore, senders, references, eventsAfter, state));
   }
 
+  public ArchivedSlot withoutRuns() {
+    return new ArchivedSlot(eventsBefore, List.of(), eventsAfter, state);
+  }
+
   boolean isEmpty() {
     return eventsBefore.isEmpty() && runs.isEmpty() && eventsAfter.isEmpty() && state.isEmpty();
   }
@@ -156,9 +160,14 @@ public record ArchivedSlot(
 
   /** The result has no commands, and serves only the application. */
   public ExecutedSlot toExecutedSlot(ArchivePosition position) {
+    return toExecutedSlot(position, countMessages());
+  }
+
+  /** For a result of {@link #withoutRuns}, whose runs had {@code messageCount} messages. */
+  public ExecutedSlot toExecutedSlot(ArchivePosition position, long messageCount) {
     return new ExecutedSlot(
         position.slotIndex(),
-        position.lastIndex() - countMessages() + 1,
+        position.lastIndex() - messageCount + 1,
         position.lastIndex(),
         eventsBefore,
         runs,
