@@ -62,6 +62,11 @@ public interface Member extends AutoCloseable {
 
   MemberStatus getStatus();
 
+  /** Returns how the last durable view is spread over zones, and which zones it depends on. */
+  default ZoneStatus getZoneStatus() {
+    return ZoneStatus.NONE;
+  }
+
   /**
    * Restarts the group from the archives that answer, although data directories that a restart
    * requires are gone for good. Accepted messages may be lost, and the missing members must never

@@ -1,5 +1,6 @@
 package org.baton.api;
 
+import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Files;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param learnedSeeds those of {@code seeds} that {@link #createRejoinConfig} has added. No restart
  *     waits for them, because they may have left for good
  * @param allowsVolatileDataDirectory see {@link Builder#allowVolatileDataDirectory}
+ * @param zone see {@link Builder#zone}; empty if the member names none
  */
 public record MemberConfig(
     String group,
@@ -64,8 +66,9 @@ public record MemberConfig(
     Optional<Path> sharedMemoryDirectory,
     Duration batchInterval,
     List<String> learnedSeeds,
-    boolean allowsVolatileDataDirectory) {
-  /** One archive member per host, but at least 3 and at most 7. */
+    boolean allowsVolatileDataDirectory,
+    String zone) {
+  /** One archive member per host, but at least 3 and at most 7. Zones can lower that number. */
   public static final int AUTOMATIC_ARCHIVE_MEMBERS = 0;
 
   /** A quarter of the disk space that is free or has this history, and half for the last 60 s. */
@@ -75,7 +78,7 @@ public record MemberConfig(
   public static final List<ModuleSpec> DEFAULT_MODULES =
       List.of(
           ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "heartbeat"),
-          ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "host-shared"),
+          ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "striped-tree"),
           ModuleSpec.of(ModuleKind.TOTAL_ORDER, "sequencer"));
 
   private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(100);
@@ -160,7 +163,7 @@ public record MemberConfig(
         nextSeeds.stream()
             .filter(seed -> !seeds.contains(seed) || learnedSeeds.contains(seed))
             .toList(),
-        allowsVolatileDataDirectory);
+        allowsVolatileDataDirectory, zone);
   }
 
   private static void requireAddress(String setting, String address) {
@@ -187,6 +190,7 @@ public record MemberConfig(
     private String advertisedAddress;
     private @Nullable String name;
     private @Nullable String host;
+    private String zone = "";
     private List<String> seeds = List.of();
     private @Nullable Credentials credentials;
     private boolean securityDisabled;
@@ -222,6 +226,20 @@ public record MemberConfig(
     /** Default: the host part of the advertised address. */
     public Builder host(String value) {
       host = value;
+      return this;
+    }
+
+    /**
+     * A set of hosts that can fail together, such as an availability zone. The group spreads its
+     * archives and coordinators over the zones. Give all members of a host the same one.
+     *
+     * @param value 1 to 64 ASCII letters, digits, dots, hyphens or underscores, in any letter case
+     */
+    public Builder zone(String value) {
+      require(
+          value.matches("[\\w.-]{1,64}"),
+          "zone '" + value + "' is not 1 to 64 ASCII letters, digits, dots, hyphens or underscores");
+      zone = value.toLowerCase(Locale.ROOT);
       return this;
     }
 
@@ -376,7 +394,7 @@ public record MemberConfig(
           sharedMemoryDirectory,
           batchInterval,
           List.of(),
-          allowsVolatileDataDirectory);
+          allowsVolatileDataDirectory, zone);
     }
   }
 }

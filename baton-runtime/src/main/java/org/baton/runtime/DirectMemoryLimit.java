@@ -58,6 +58,6 @@ final class DirectMemoryLimit {
         config.sharedMemoryDirectory(),
         config.batchInterval(),
         config.learnedSeeds(),
-        config.allowsVolatileDataDirectory());
+        config.allowsVolatileDataDirectory(), config.zone());
   }
 }

@@ -237,7 +237,7 @@ final class RestartModuleFaultTest {
   @Test
   @KnownIssue(
       value = "O38: one node without the module leaves half of a small grid to the repair",
-      failure = ".*host-shared.* to contain: \\[grid@.*")
+      failure = ".*striped-tree.* to contain: \\[grid@.*")
   void gridThatFailsOnAnyHostOfASmallGroupIsNotRolledBack() {
     // Which placements show it depends on the timing.
     for (int hostCount = 4; hostCount <= 9; hostCount++) {

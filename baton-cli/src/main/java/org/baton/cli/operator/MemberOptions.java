@@ -103,6 +103,12 @@ final class MemberOptions {
   private @Nullable String host;
 
   @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "The host's zone. Archives and coordinators are spread over zones.")
+  private @Nullable String zone;
+
+  @Option(
       names = {"--module", "--modules"},
       paramLabel = "NAME",
       description = "With --found: a built-in module that replaces the default of its kind.")
@@ -237,6 +243,7 @@ final class MemberOptions {
     Optional.ofNullable(advertisedAddress).ifPresent(config::advertisedAddress);
     Optional.ofNullable(name).ifPresent(config::name);
     Optional.ofNullable(host).ifPresent(config::host);
+    Optional.ofNullable(zone).ifPresent(config::zone);
     Optional.ofNullable(sendBufferBytes).map(Math::toIntExact).ifPresent(config::sendBufferBytes);
     Optional.ofNullable(retentionBytes).ifPresent(config::retentionBytes);
     Optional.ofNullable(snapshotIntervalBytes).ifPresent(config::snapshotIntervalBytes);

@@ -49,6 +49,7 @@ public final class StatusCommand extends AdminCommand {
     lines.addAll(ArchiveTable.formatTable(report.status().archive()));
     lines.addAll(StatusTables.create(showsAllRows).formatTables(report));
     console.printReport(report, lines);
+    report.zones().warnings().forEach(warning -> console.printError("warning: " + warning));
     Optional.ofNullable(report.status().counters().get(TcpNetwork.CERTIFICATE_EXPIRY_GAUGE))
         .ifPresent(seconds -> CertificateExpiry.warnIfDue(console, Instant.ofEpochSecond(seconds)));
     if (!checkMajority(report, "its status may be out of date")) {

@@ -36,6 +36,15 @@ record StatusTables(int maxRowCount) {
   List<String> formatTables(MemberReport report) {
     Diagnostics diagnostics = report.diagnostics();
     return Stream.of(
+            formatTable(
+                List.of("ZONE", "MEMBERS", "ARCHIVES", "COORDINATORS"),
+                report.zones().zones(),
+                it ->
+                    List.of(
+                        it.name().isEmpty() ? "(none)" : it.name(),
+                        it.members().size(),
+                        it.archiveMembers().size(),
+                        it.coordinators().size())),
             formatMembers(diagnostics.members()),
             formatTable(
                 List.of("SUSPECT", "LAST REPORT", "SUSPECTED BY"),

@@ -42,7 +42,7 @@ class SendCommandTest implements Application {
               report.status(),
               report.diagnostics(),
               report.upgrade(),
-              report.settings()));
+              report.settings(), report.zones()));
 
       assertThat(output.toString()).contains("accepted: message 1 of " + self);
     }

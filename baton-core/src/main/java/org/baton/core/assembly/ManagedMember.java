@@ -1,5 +1,7 @@
 package org.baton.core.assembly;
 
+import org.baton.core.state.Zones;
+import org.baton.api.ZoneStatus;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +75,11 @@ public interface ManagedMember extends Member {
 
   /** Returns the last state that no crash can undo, if this member knows one. */
   Optional<GroupState> findDurableState();
+
+  @Override
+  default ZoneStatus getZoneStatus() {
+    return findDurableState().map(Zones::describeZones).orElse(ZoneStatus.NONE);
+  }
 
   default UpgradeStatus getUpgradeStatus() {
     return findDurableState().map(UpgradeStatus::of).orElse(UpgradeStatus.UNKNOWN);

@@ -105,7 +105,7 @@ public final class NodeStack {
             });
     stack.install(
         FixedModule.DELEGATE_ANNOUNCER,
-        context -> new DelegateAnnouncer(context, address, network));
+        context -> new DelegateAnnouncer(context, address, local.config().zone(), network));
     stream = stack.install(FixedModule.STREAM, context -> new StreamPublisher(context, local, log));
     stack.install(FixedModule.NODE_LIBRARY, delegate.libraryProxy()::apply);
     store =

@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import org.baton.spi.codec.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -233,6 +234,10 @@ public sealed interface Command {
 
   /** A member has taken over its node. This only informs applications and later joiners. */
   record RecordDelegate(long nodeId, long term, long memberId) implements Command {}
+
+  /** The node's delegate in {@code term} is in {@code zone}. */
+  @Since(2)
+  record RecordZone(long nodeId, long term, String zone) implements Command {}
 
   /**
    * Changes nothing. A member that executes its own barrier has executed every slot that was

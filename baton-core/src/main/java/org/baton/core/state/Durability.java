@@ -95,11 +95,19 @@ public record Durability(
     return established ? record.views().getFirst().archiveMembers() : List.of();
   }
 
-  /** Returns the number of archive members in a group that has enough members. */
-  public int getArchiveSize(int hostCount) {
-    return archiveSize == MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS
-        ? Math.clamp(hostCount, MIN_AUTOMATIC_SIZE, MAX_AUTOMATIC_SIZE)
-        : archiveSize;
+  /** Returns the number of archive members in a group of one host that has enough members. */
+  public int getMinArchiveSize() {
+    return archiveSize == MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS ? MIN_AUTOMATIC_SIZE : archiveSize;
+  }
+
+  /** Returns the number of archive members that should be chosen from {@code members}. */
+  public int getArchiveSize(List<Peer> members, Zones zones) {
+    if (archiveSize != MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS) {
+      return archiveSize;
+    }
+    long hostCount = members.stream().map(Peer::host).distinct().count();
+    return zones.selectArchiveSize(
+        members, MIN_AUTOMATIC_SIZE, Math.clamp(hostCount, MIN_AUTOMATIC_SIZE, MAX_AUTOMATIC_SIZE));
   }
 
   /** Returns the ids of the nominees, and of the archive members of every recorded view. */

@@ -92,7 +92,7 @@ public record GroupState(
         .withLevel(getLevel());
   }
 
-  private List<Peer> getArchiveMembers() {
+  List<Peer> getArchiveMembers() {
     return durability.map(Durability::getArchiveMembers).orElse(List.of());
   }
 

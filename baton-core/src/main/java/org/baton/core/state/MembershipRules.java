@@ -113,19 +113,28 @@ final class MembershipRules {
     if (node == null || takeover.term() <= node.term() || !node.contains(takeover.memberId())) {
       return current;
     }
-    List<Node> nodes = new ArrayList<>(current.nodes());
     Peer delegate = current.findMember(takeover.memberId()).orElseThrow();
-    nodes.set(nodes.indexOf(node), node.withDelegate(delegate, takeover.term()));
+    return replaceNode(current, node.withDelegate(delegate, takeover.term()));
+  }
+
+  static Membership recordZone(Membership current, Command.RecordZone change) {
+    return current
+        .findNode(change.nodeId())
+        .filter(node -> change.term() >= node.term())
+        .map(node -> replaceNode(current, node.withZone(change.zone())))
+        .orElse(current);
+  }
+
+  private static Membership replaceNode(Membership current, Node node) {
+    List<Node> nodes = current.nodes().stream().map(it -> it.id() == node.id() ? node : it).toList();
     Roles roles = current.getNodeRoles();
     return assignRoles(
-        copyWith(current, current.roles(), List.copyOf(nodes)),
+        copyWith(current, current.roles(), nodes),
         roles.coordinators(),
         listIds(roles.demoted()));
   }
 
-  /**
-   * Keeps the {@code preferred} nodes as coordinators where possible, and spreads them over hosts.
-   */
+  /** Keeps the {@code preferred} nodes as coordinators, as far as hosts and zones allow. */
   private static Membership assignRoles(
       Membership current, List<Peer> preferred, Set<Long> demotedIds) {
     Map<Peer, Peer> delegates = new LinkedHashMap<>();
@@ -149,27 +158,11 @@ final class MembershipRules {
     }
     Roles roles =
         new Roles(
-            selectCoordinators(candidates).stream().map(delegates::get).toList(),
+            new Zones(current).spreadMembers(candidates.stream().map(delegates::get).toList()).stream().limit(Membership.COORDINATOR_COUNT).toList(),
             current.listMembers().stream()
                 .filter(member -> demotedMemberIds.contains(member.id()))
                 .toList());
     return roles.equals(current.roles()) ? current : copyWith(current, roles, current.nodes());
-  }
-
-  private static Set<Peer> selectCoordinators(Set<Peer> candidates) {
-    Set<Peer> coordinators = new LinkedHashSet<>();
-    Set<String> hosts = new HashSet<>();
-    for (Peer candidate : candidates) {
-      if (coordinators.size() < Membership.COORDINATOR_COUNT && hosts.add(candidate.host())) {
-        coordinators.add(candidate);
-      }
-    }
-    for (Peer candidate : candidates) {
-      if (coordinators.size() < Membership.COORDINATOR_COUNT) {
-        coordinators.add(candidate);
-      }
-    }
-    return coordinators;
   }
 
   private static Membership copyWith(Membership current, Roles roles, List<Node> nodes) {

@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import org.baton.spi.codec.Since;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.baton.spi.Roster;
  * @param delegate the member that ran the node in {@code term}, or any member once that one departs
  * @param voting the node has had a voter. It then keeps its lane, even if only learners are left
  * @param position see {@link Roster#getPosition}
+ * @param zone what its delegate has named, or empty
  */
 public record Node(
     long id,
@@ -22,7 +24,8 @@ public record Node(
     boolean voting,
     List<Long> voterIds,
     List<Long> learnerIds,
-    int position) {
+    int position,
+    @Since(2) String zone) {
   public static final long FIRST_TERM = 1;
 
   static Node create(Peer learner) {
@@ -33,7 +36,7 @@ public record Node(
         false,
         List.of(),
         List.of(learner.id()),
-        OverlayPositions.UNASSIGNED);
+        OverlayPositions.UNASSIGNED, "");
   }
 
   /** Returns the node as a member of a {@link Roster}. */
@@ -70,7 +73,7 @@ public record Node(
   }
 
   Node addLearner(long memberId) {
-    return new Node(id, delegate, term, voting, voterIds, append(learnerIds, memberId), position);
+    return new Node(id, delegate, term, voting, voterIds, append(learnerIds, memberId), position, zone);
   }
 
   Node promoteLearner(long memberId) {
@@ -81,7 +84,7 @@ public record Node(
         true,
         append(voterIds, memberId),
         exclude(learnerIds, memberId),
-        position);
+        position, zone);
   }
 
   Node removeMember(long memberId) {
@@ -92,15 +95,19 @@ public record Node(
         voting,
         exclude(voterIds, memberId),
         exclude(learnerIds, memberId),
-        position);
+        position, zone);
   }
 
   Node withPosition(int newPosition) {
-    return new Node(id, delegate, term, voting, voterIds, learnerIds, newPosition);
+    return new Node(id, delegate, term, voting, voterIds, learnerIds, newPosition, zone);
+  }
+
+  Node withZone(String newZone) {
+    return new Node(id, delegate, term, voting, voterIds, learnerIds, position, newZone);
   }
 
   Node withDelegate(Peer newDelegate, long newTerm) {
-    return new Node(id, newDelegate, newTerm, voting, voterIds, learnerIds, position);
+    return new Node(id, newDelegate, newTerm, voting, voterIds, learnerIds, position, zone);
   }
 
   private static List<Long> append(List<Long> ids, long addedId) {

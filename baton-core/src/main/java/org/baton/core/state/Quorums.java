@@ -1,5 +1,9 @@
 package org.baton.core.state;
 
+import org.baton.api.Peer;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Arrays;
 
 /** The definition of a majority: more than half, so that any two majorities intersect. */
@@ -17,6 +21,24 @@ public final class Quorums {
   /** Tells whether the others are no majority, so that {@code count} is at least half. */
   public static boolean intersectsEveryMajority(long count, int totalCount) {
     return !isMajority(totalCount - count, totalCount);
+  }
+
+  /** Tells whether every majority has one of {@code answering} outside any one host. */
+  public static boolean hasHostMargin(int absentCount, List<Peer> answering) {
+    return !isMajority(
+        absentCount + listLargestHost(answering).size(), absentCount + answering.size());
+  }
+
+  /** Tells whether all archives are intact, or every majority has one without the one fault. */
+  public static boolean hasArchiveMargin(int silentCount, int faultyCount, int totalCount) {
+    return silentCount + faultyCount == 0
+        || !isMajority(silentCount + Math.max(faultyCount, 1), totalCount);
+  }
+
+  public static List<Peer> listLargestHost(List<Peer> members) {
+    return members.stream().collect(Collectors.groupingBy(Peer::host)).values().stream()
+        .max(Comparator.comparingInt(List::size))
+        .orElse(List.of());
   }
 
   /** Returns the highest value that one member of every majority has reached. Sorts the array. */

@@ -58,19 +58,19 @@ public sealed interface Setting {
       if (voters.stream().noneMatch(voter -> voter.host().equals(host))) {
         return Optional.of("no member of the view has the host '" + host + "'");
       }
-      List<String> hosts =
+      List<Peer> others =
           voters.stream()
-              .map(Peer::host)
-              .filter(it -> !it.equals(host) && !state.settings().drainedHosts().contains(it))
+              .filter(it -> !it.host().equals(host) && !state.settings().drainedHosts().contains(it.host()))
               .toList();
+      Zones zones = new Zones(state.membership());
       int requiredCount =
           Math.max(
               Quorums.getMajoritySize(voters.size()),
-              state.durability().map(it -> it.getArchiveSize(Set.copyOf(hosts).size())).orElse(0));
-      return hosts.size() < requiredCount
+              state.durability().map(it -> it.getArchiveSize(others, zones)).orElse(0));
+      return others.size() < requiredCount
           ? Optional.of(
               "the other undrained hosts have %d members, but a majority and the archive need %d"
-                  .formatted(hosts.size(), requiredCount))
+                  .formatted(others.size(), requiredCount))
           : Optional.empty();
     }
 

@@ -107,6 +107,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
           hasNewDelegate |= !changed.equals(membership);
           membership = changed;
         }
+        case Command.RecordZone zone -> membership = MembershipRules.recordZone(membership, zone);
         case Command.ChangeRoles change ->
             membership = MembershipRules.changeRoles(membership, change);
         case Command.Recover recovery -> membership = MembershipRules.recover(membership, recovery);

@@ -1,5 +1,7 @@
 package org.baton.runtime.admin;
 
+import org.baton.api.ZoneStatus;
+import org.baton.spi.codec.Since;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Baton;
 import org.baton.api.MemberStatus;
@@ -21,7 +23,8 @@ public record MemberReport(
     MemberStatus status,
     Diagnostics diagnostics,
     UpgradeStatus upgrade,
-    GroupSettings settings) {
+    GroupSettings settings,
+    @Since(2) ZoneStatus zones) {
   /** See {@link ManagedMember#collectDiagnostics}. */
   public static CompletableFuture<MemberReport> collectFrom(
       ManagedMember member, Diagnostics.Coverage coverage) {
@@ -38,6 +41,6 @@ public record MemberReport(
                     member
                         .findDurableState()
                         .map(GroupState::settings)
-                        .orElse(GroupSettings.NONE)));
+                        .orElse(GroupSettings.NONE), member.getZoneStatus()));
   }
 }

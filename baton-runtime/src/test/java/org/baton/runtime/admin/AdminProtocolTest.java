@@ -1,5 +1,6 @@
 package org.baton.runtime.admin;
 
+import org.baton.api.ZoneStatus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -181,6 +182,7 @@ class AdminProtocolTest {
         (_, method, arguments) ->
             switch (method.getName()) {
               case "getUpgradeStatus" -> UpgradeStatus.UNKNOWN;
+              case "getZoneStatus" -> ZoneStatus.NONE;
               case "findDurableState" -> Optional.empty();
               case "getSelf" -> self;
               case "getStatus" -> createStatus(hasMajority);

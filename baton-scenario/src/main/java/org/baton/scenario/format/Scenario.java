@@ -10,6 +10,7 @@ import org.baton.api.ModuleKind;
 /**
  * A scenario file, with defaults applied.
  *
+ * @param zoneCount 0 if the members name no zone
  * @param modules the initial implementations; an absent kind has the product's default
  * @param archiveMembers empty if the default applies, which depends on the number of machines
  * @param rate ordered by start time; the first segment starts at 0
@@ -20,6 +21,7 @@ public record Scenario(
     Duration duration,
     long seed,
     int membersPerHost,
+    int zoneCount,
     Map<ModuleKind, String> modules,
     boolean tls,
     OptionalInt archiveMembers,
@@ -114,6 +116,7 @@ public record Scenario(
         duration,
         newSeed,
         membersPerHost,
+        zoneCount,
         modules,
         tls,
         newArchiveMembers,

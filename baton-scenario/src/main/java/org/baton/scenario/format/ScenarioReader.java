@@ -78,7 +78,7 @@ public final class ScenarioReader {
   private static Scenario readScenario(JsonValue root) {
     root.allowFields(
         "name peak_load members duration_s seed members_per_host modules tls archive_members rate"
-            + " arrivals senders size payload network application events expect");
+            + " zones arrivals senders size payload network application events expect");
     int members = root.get("members").asInt(1, MAX_MEMBERS);
     root.get("duration_s").asPositive();
     Duration duration = root.get("duration_s").asSeconds();
@@ -89,6 +89,7 @@ public final class ScenarioReader {
         duration,
         root.find("seed").map(v -> v.asLong(Long.MIN_VALUE, Long.MAX_VALUE)).orElse(1L),
         root.find("members_per_host").map(v -> v.asInt(1, MAX_MEMBERS)).orElse(1),
+        root.find("zones").map(v -> v.asInt(1, MAX_MEMBERS)).orElse(0),
         root.find("modules").map(ScenarioReader::readModules).orElse(Map.of()),
         root.find("tls").map(JsonValue::asBoolean).orElse(true),
         root.find("archive_members").stream().mapToInt(v -> v.asInt(0, MAX_MEMBERS)).findFirst(),

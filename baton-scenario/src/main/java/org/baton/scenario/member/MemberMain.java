@@ -147,11 +147,15 @@ public final class MemberMain {
 
   private static MemberConfig.Builder configureMember(
       Command.Configure settings, Scenario scenario) {
+    int hostIndex = settings.memberIndex() / scenario.membersPerHost();
     MemberConfig.Builder builder =
         MemberConfig.builder(settings.group(), settings.address())
             .name(MemberNames.formatName(settings.memberIndex()))
-            .host(settings.group() + "-host-" + settings.memberIndex() / scenario.membersPerHost())
+            .host(settings.group() + "-host-" + hostIndex)
             .retentionBytes(settings.retentionBytes());
+    if (scenario.zoneCount() > 0) {
+      builder.zone("zone-" + hostIndex % scenario.zoneCount());
+    }
     scenario.modules().forEach((kind, name) -> builder.module(ModuleSpec.of(kind, name)));
     if (scenario.archiveMembers().equals(OptionalInt.of(0))) {
       builder.memoryOnly();

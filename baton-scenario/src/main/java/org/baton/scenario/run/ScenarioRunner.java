@@ -94,7 +94,7 @@ public final class ScenarioRunner {
   static OptionalInt selectArchiveMembers(RunOptions options, Scenario file) {
     OptionalInt count =
         options.archiveMembers().isPresent() ? options.archiveMembers() : file.archiveMembers();
-    return count.isEmpty() && options.cluster().isEmpty()
+    return count.isEmpty() && options.cluster().isEmpty() && file.zoneCount() == 0
         ? OptionalInt.of(SINGLE_MACHINE_ARCHIVE_MEMBERS)
         : count;
   }

@@ -17,6 +17,7 @@ import org.baton.simulator.platform.SimulatedNetwork;
  * @param modules the initial modules; a kind that is missing gets its default
  * @param snapshotBytes the size of the application's state
  * @param archive empty for a memory-only group
+ * @param zoneCount the number of zones to which the hosts are dealt in turn, or 0
  */
 public record ClusterSettings(
     int memberCount,
@@ -25,7 +26,8 @@ public record ClusterSettings(
     int sendBufferBytes,
     long retentionBytes,
     int snapshotBytes,
-    Optional<Archive> archive) {
+    Optional<Archive> archive,
+    int zoneCount) {
 
   /** The archive's settings in {@link MemberConfig}. */
   public record Archive(int memberCount, long snapshotIntervalBytes, long historyBytes) {
@@ -49,7 +51,7 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        Optional.empty());
+        Optional.empty(), 0);
   }
 
   /** One member per host, with the default modules. */
@@ -65,7 +67,7 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        archive);
+        archive, zoneCount);
   }
 
   public ClusterSettings withHostCount(int newHostCount) {
@@ -76,7 +78,7 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        archive);
+        archive, zoneCount);
   }
 
   public ClusterSettings withBuffers(int newSendBufferBytes, long newRetentionBytes) {
@@ -87,7 +89,7 @@ public record ClusterSettings(
         newSendBufferBytes,
         newRetentionBytes,
         snapshotBytes,
-        archive);
+        archive, zoneCount);
   }
 
   public ClusterSettings withSnapshotBytes(int newSnapshotBytes) {
@@ -98,7 +100,7 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         newSnapshotBytes,
-        archive);
+        archive, zoneCount);
   }
 
   public ClusterSettings withArchive(Archive newArchive) {
@@ -109,7 +111,11 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        Optional.of(newArchive));
+        Optional.of(newArchive), zoneCount);
+  }
+
+  public ClusterSettings withZoneCount(int newZoneCount) {
+    return new ClusterSettings(memberCount, hostCount, modules, sendBufferBytes, retentionBytes, snapshotBytes, archive, newZoneCount);
   }
 
   MemberConfig createConfig(int nodeIndex, List<String> seeds) {
@@ -124,6 +130,9 @@ public record ClusterSettings(
             .batchInterval(Duration.ofMillis(hostCount == 1 ? Math.min(memberCount, 50) : 0))
             .compression(Compression.values()[(nodeIndex + 1) % Compression.values().length])
             .disableSecurity();
+    if (zoneCount > 0) {
+      builder.zone("zone" + nodeIndex % hostCount % zoneCount);
+    }
     modules.forEach(builder::module);
     archive.ifPresentOrElse(
         it ->

@@ -1,5 +1,6 @@
 package org.baton.simulator.cluster;
 
+import org.baton.api.ZoneStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -159,6 +160,10 @@ public final class SimulatedMember {
   /** Acts as an operator. Only the leader executes the request. */
   public CompletableFuture<Optional<String>> requestEviction(SimulatedMember target) {
     return member.requestEviction(target.getSelf().id(), "an operator evicted it");
+  }
+
+  public ZoneStatus getZoneStatus() {
+    return member.getZoneStatus();
   }
 
   public UpgradeStatus getUpgradeStatus() {

@@ -84,7 +84,7 @@ enum PlantedBug {
   VIEW_KEEPS_ONLY_LEADERS_POINT(
       "node/durability/DurabilityModule", "preparedPosition.isAfter(archivedPosition)", "false"),
   RESTART_MARGIN_WITHOUT_STALE_DIRECTORY(
-      "member/restart/Tally", "Math.max(faulty.size(), 1)", "faulty.size()"),
+      "state/Quorums", "Math.max(faultyCount, 1)", "faultyCount"),
   DIRECTORY_ANSWERS_FOR_TWO_MEMBERS(
       "member/restart/DirectoryMatching",
       "Set<Peer> matchedProcesses = new HashSet<>();",

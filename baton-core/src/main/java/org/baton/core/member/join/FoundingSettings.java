@@ -1,5 +1,6 @@
 package org.baton.core.member.join;
 
+import org.baton.api.ModuleKind;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.MemberConfig;
@@ -11,11 +12,14 @@ import org.baton.core.state.GroupState;
  * enters a group only if that has them too.
  */
 public record FoundingSettings(int archiveMembers, List<ModuleSpec> modules) {
+  /** Another name of the default multicast module, which stored groups have. */
+  private static final ModuleSpec DEFAULT_ALIAS = ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "host-shared");
+
   public static FoundingSettings readFrom(MemberConfig config) {
     return new FoundingSettings(
         config.archiveMembers(),
         config.modules().stream()
-            .filter(it -> !MemberConfig.DEFAULT_MODULES.contains(it))
+            .filter(it -> !MemberConfig.DEFAULT_MODULES.contains(it) && !it.equals(DEFAULT_ALIAS))
             .toList());
   }
 

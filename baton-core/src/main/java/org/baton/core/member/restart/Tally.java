@@ -38,24 +38,22 @@ record Tally(List<Peer> intact, List<Peer> faulty, List<Peer> silent) {
     return tally;
   }
 
-  /** Tells whether every majority has an answering voter outside any one host. */
   boolean hasHostMargin() {
-    List<Peer> tolerated = listLargestHost(faulty);
+    List<Peer> tolerated = Quorums.listLargestHost(faulty);
     int absentCount = silent.size() + faulty.size() - tolerated.size();
     List<Peer> answering = Stream.concat(intact.stream(), tolerated.stream()).toList();
-    return absentCount + listLargestHost(answering).size() < getMajority();
+    return Quorums.hasHostMargin(absentCount, answering);
   }
 
   /** Tells whether all have answered, and the faulty ones are on one host and no majority. */
   boolean isComplete() {
     return silent.isEmpty()
-        && listLargestHost(faulty).size() == faulty.size()
+        && Quorums.listLargestHost(faulty).size() == faulty.size()
         && faulty.size() < getMajority();
   }
 
-  /** Tells whether all archives are intact, or every majority has one without the one fault. */
   boolean hasArchiveMargin() {
-    return listMissing().isEmpty() || silent.size() + Math.max(faulty.size(), 1) < getMajority();
+    return Quorums.hasArchiveMargin(silent.size(), faulty.size(), countMembers());
   }
 
   /** Tells whether the intact directories would be no majority even with all silent ones. */
@@ -68,12 +66,10 @@ record Tally(List<Peer> intact, List<Peer> faulty, List<Peer> silent) {
   }
 
   private int getMajority() {
-    return Quorums.getMajoritySize(intact.size() + faulty.size() + silent.size());
+    return Quorums.getMajoritySize(countMembers());
   }
 
-  private static List<Peer> listLargestHost(List<Peer> members) {
-    return members.stream().collect(Collectors.groupingBy(Peer::host)).values().stream()
-        .max(Comparator.comparingInt(List::size))
-        .orElse(List.of());
+  private int countMembers() {
+    return intact.size() + faulty.size() + silent.size();
   }
 }

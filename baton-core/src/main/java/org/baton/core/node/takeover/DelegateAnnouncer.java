@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a successor known: directly to the nodes that exchange frames with this one, and through
- * the log to all others.
+ * the log to all others. The log also gets the zone of each delegate.
  *
  * <p>A node without decisions learns of no takeover from the log, and may know only stopped
  * delegates. It therefore addresses all members of one silent node after another.
@@ -38,19 +38,23 @@ public final class DelegateAnnouncer implements ProtocolModule, Group.Events {
   private static final long STALL_TIMEOUT_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
   private final DelegateAddress self;
+  private final String zone;
   private final NodeNetwork network;
   private final Clock clock;
   private final PeerLiveness liveness;
   private final GroupLog log;
   private final Timer announcementTimer;
+  private final Timer zoneTimer;
   private final Timer searchTimer;
   private final Backoff backoff = new Backoff(TimingConfig.DEFAULT.getStallTimeoutNanos());
   private @Nullable Membership membership;
   private List<Peer> sharedNodes = List.of();
   private int searchCount;
 
-  public DelegateAnnouncer(ModuleContext context, DelegateAddress self, NodeNetwork network) {
+  public DelegateAnnouncer(ModuleContext context, DelegateAddress self, String zone, NodeNetwork network) {
     this.self = self;
+    this.zone = zone;
+    this.zoneTimer = new Timer(context, this::announceZone);
     this.network = network;
     this.clock = context.require(Clock.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
@@ -73,7 +77,13 @@ public final class DelegateAnnouncer implements ProtocolModule, Group.Events {
             .map(Node::toPeer)
             .filter(node -> node.id() != self.nodeId() && network.hasSuccessor(node))
             .toList();
-    if (membership.findNode(self.nodeId()).orElseThrow().term() < self.term()) {
+    Node ownNode = membership.findNode(self.nodeId()).orElseThrow();
+    if (state.getLevel() >= 2 && !ownNode.zone().equals(zone)) {
+      zoneTimer.schedule(0);
+    } else {
+      zoneTimer.cancel();
+    }
+    if (ownNode.term() < self.term()) {
       // The last attempt may have gone to a leader that this state replaces.
       announcementTimer.schedule(0);
     } else {
@@ -100,6 +110,11 @@ public final class DelegateAnnouncer implements ProtocolModule, Group.Events {
         .forEach(node -> network.announceTo(node, NodeNetwork.LINKED_MEMBER_COUNT));
     log.submit(new Command.RecordDelegate(self.nodeId(), self.term(), self.delegate().id()));
     announcementTimer.schedule(backoff.recordAttempt(RETRY_INTERVAL_NANOS));
+  }
+
+  private void announceZone() {
+    log.submit(new Command.RecordZone(self.nodeId(), self.term(), zone));
+    zoneTimer.schedule(SEARCH_INTERVAL_NANOS);
   }
 
   private void searchDelegates() {

@@ -1,5 +1,6 @@
 package org.baton.core.node.view;
 
+import org.baton.core.state.Zones;
 import static org.baton.core.state.DurableView.hasMajority;
 
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ final class ArchivePolicy {
 
   /**
    * Returns the ids of the members that should archive after {@code change}, in ascending order.
-   * The choice is stable, and spreads over hosts. A failed member without a replacement keeps its
+   * The choice is stable, and spreads over hosts and zones. A failed member without a replacement keeps its
    * position, because a smaller set would deliver messages with fewer copies.
    */
   List<Long> selectNominees(
@@ -121,16 +122,13 @@ final class ArchivePolicy {
             .filter(isLastResort.or(it -> drainedHosts.contains(it.host())))
             .toList();
     lastResorts.forEach(candidates::remove);
-    Set<String> hosts = new HashSet<>();
-    Set<Peer> ranking = new LinkedHashSet<>();
-    candidates.stream().filter(candidate -> hosts.add(candidate.host())).forEach(ranking::add);
-    ranking.addAll(candidates);
+    Zones zones = new Zones(membership);
+    Set<Peer> ranking = new LinkedHashSet<>(zones.spreadMembers(candidates));
     ranking.addAll(lastResorts);
     members.stream().filter(durability.getArchiveMembers()::contains).forEach(ranking::add);
     ranking.addAll(members);
-    members.forEach(member -> hosts.add(member.host()));
-    drainedHosts.forEach(hosts::remove);
-    int size = durability.getArchiveSize(hosts.size());
+    List<Peer> undrained = members.stream().filter(it -> !drainedHosts.contains(it.host())).toList();
+    int size = durability.getArchiveSize(undrained, zones);
     return ranking.stream().limit(size).map(Peer::id).sorted().toList();
   }
 

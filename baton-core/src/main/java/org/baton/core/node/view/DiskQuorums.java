@@ -99,7 +99,7 @@ final class DiskQuorums {
       return nomineeIds;
     }
     int size =
-        Math.max(nomineeIds.size(), Math.min(MIN_TOLERANT_SIZE, durability.getArchiveSize(1)));
+        Math.max(nomineeIds.size(), Math.min(MIN_TOLERANT_SIZE, durability.getMinArchiveSize()));
     int majority = Quorums.getMajoritySize(size);
     ids.addAll(
         listWorkingIds(DurableView.listIds(membership.learners()), membership).stream()
