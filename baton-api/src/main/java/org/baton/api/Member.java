@@ -62,7 +62,7 @@ public interface Member extends AutoCloseable {
 
   MemberStatus getStatus();
 
-  /** Returns how the last durable view is spread over zones, and which zones it depends on. */
+  /** Returns how the last view is spread over zones, and which zones it depends on. */
   default ZoneStatus getZoneStatus() {
     return ZoneStatus.NONE;
   }

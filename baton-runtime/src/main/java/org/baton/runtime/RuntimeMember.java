@@ -1,5 +1,6 @@
 package org.baton.runtime;
 
+import org.baton.api.ZoneStatus;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -275,6 +276,11 @@ final class RuntimeMember implements ManagedMember {
   @Override
   public long getRefusalCount(Refusal reason) {
     return member.getRefusalCount(reason);
+  }
+
+  @Override
+  public ZoneStatus getZoneStatus() {
+    return member.getZoneStatus();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.listArchiving;
@@ -8,7 +9,6 @@ import static org.baton.simulator.RestartScripts.losePower;
 import static org.baton.simulator.RestartScripts.readRecord;
 import static org.baton.simulator.RestartScripts.restart;
 import static org.baton.simulator.RestartScripts.restartAll;
-import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -29,11 +29,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Rolling upgrades to a release that has one more level, under load. */
+/** Rolling upgrades from this release's lowest level to its highest, under load. */
 final class FeatureLevelTest {
-  private static final Release OLD = Release.CURRENT;
-  private static final int NEXT_LEVEL = OLD.maxLevel() + 1;
-  private static final Release NEW = new Release("next", OLD.maxLevel(), NEXT_LEVEL);
+  private static final Release NEW = Release.CURRENT;
+  private static final int NEXT_LEVEL = NEW.maxLevel();
+  private static final Release OLD = new Release("previous", NEW.minLevel(), NEW.minLevel());
+  private static final ClusterSettings OLD_GROUP = ClusterSettings.of(3).withRelease(OLD);
   private static final String REFUSAL = OLD.findConflict(NEXT_LEVEL).orElseThrow();
 
   @ParameterizedTest
@@ -74,7 +75,7 @@ final class FeatureLevelTest {
   @Test
   void groupIsFoundedAtTheFoundersHighestLevel() {
     Outcome outcome =
-        new Simulation(1, ClusterSettings.of(3), null)
+        new Simulation(1, OLD_GROUP, null)
             .run(
                 cluster -> {
                   IntStream.range(0, 3).forEach(index -> cluster.installRelease(index, NEW));
@@ -91,7 +92,7 @@ final class FeatureLevelTest {
   @Test
   void releaseThatSkipsALevelIsRefused() {
     Scripts.assertPasses(
-        3,
+        1, OLD_GROUP,
         cluster -> {
           cluster.installRelease(3, new Release("later", NEXT_LEVEL, NEXT_LEVEL + 1));
           cluster.expectFailures("first upgrade the group to an earlier release");
@@ -106,7 +107,7 @@ final class FeatureLevelTest {
   @ValueSource(ints = {0, 195, 200, 202, 204, 206, 210, 220, 240, 300})
   void oldJoinerIsEitherRefusedOrPreventsTheLevel(int delayMillis) {
     Scripts.assertPasses(
-        3,
+        1, OLD_GROUP,
         cluster -> {
           replaceAllMembers(cluster);
           cluster.expectFailures(REFUSAL);
@@ -231,6 +232,29 @@ final class FeatureLevelTest {
           restartAll(cluster);
           assertThat(listLevels(cluster)).containsOnly(NEXT_LEVEL);
         });
+  }
+
+  @Test
+  void zonesTakeEffectWithTheLevel() {
+    runScript(
+        RestartScripts.createSettings(6).withZoneCount(3),
+        cluster -> {
+          replaceAllMembers(cluster);
+          assertThat(cluster.listActive()).allMatch(it -> it.getZoneStatus().zones().isEmpty());
+          raiseLevel(cluster);
+          cluster.runFor(Duration.ofSeconds(2));
+          assertThat(cluster.listActive().getFirst().getZoneStatus().zones())
+              .hasSize(3)
+              .allMatch(it -> it.archiveMembers().size() == 1 && it.coordinators().size() == 1);
+        });
+  }
+
+  private static void runScript(int memberCount, Consumer<Cluster> script) {
+    runScript(RestartScripts.createSettings(memberCount), script);
+  }
+
+  private static void runScript(ClusterSettings settings, Consumer<Cluster> script) {
+    RestartScripts.runScript(settings.withRelease(OLD), script);
   }
 
   private static void assertRefused(Cluster cluster, SimulatedMember member, String prefix) {

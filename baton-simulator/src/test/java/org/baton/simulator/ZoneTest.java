@@ -30,7 +30,7 @@ final class ZoneTest {
     "2, 6, '[3, 3]', 'the loss of zone zone0, with 3 of the 6 members, stops the group'",
     "3, 3, '[1, 1, 1]', 'a restart from disk needs zone zone0, with 1 of the 3 members and 1 of'",
     "3, 4, '[1, 1, 1]', 'the loss of zone zone0, with 2 of the 4 members, stops the group'",
-    "3, 6, '[2, 2, 2]', 'a restart from disk needs zone zone0, with 2 of the 6 members and 2 of'",
+    "3, 6, '[2, 2, 2]', ",
     "3, 9, '[2, 2, 2]', ",
     "3, 30, '[2, 2, 2]', ",
     "4, 8, '[1, 2, 2, 2]', "
@@ -97,10 +97,10 @@ final class ZoneTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void twoZonesRestartWithoutForce(int lostZoneIndex) {
+  @CsvSource({"9, 0", "9, 1", "9, 2", "6, 0"})
+  void twoZonesRestartWithoutForce(int hostCount, int lostZoneIndex) {
     runScript(
-        createSettings(9, 3),
+        createSettings(hostCount, 3),
         cluster -> {
           List<SimulatedMember> others = listOthers(cluster, listMembersOf(cluster, lostZoneIndex));
           losePower(cluster, cluster.listRunning());
@@ -110,7 +110,7 @@ final class ZoneTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 0", "6, 0", "9, 7"})
+  @CsvSource({"3, 0", "5, 0", "9, 7"})
   void restartWaitsForTheZoneThatAWarningNames(int hostCount, int archiveSize) {
     runScript(
         createSettings(hostCount, 3).withArchive(new ClusterSettings.Archive(archiveSize, 1 << 20)),

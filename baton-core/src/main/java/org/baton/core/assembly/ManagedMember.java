@@ -77,9 +77,7 @@ public interface ManagedMember extends Member {
   Optional<GroupState> findDurableState();
 
   @Override
-  default ZoneStatus getZoneStatus() {
-    return findDurableState().map(Zones::describeZones).orElse(ZoneStatus.NONE);
-  }
+  ZoneStatus getZoneStatus();
 
   default UpgradeStatus getUpgradeStatus() {
     return findDurableState().map(UpgradeStatus::of).orElse(UpgradeStatus.UNKNOWN);

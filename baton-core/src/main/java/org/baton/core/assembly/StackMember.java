@@ -1,5 +1,7 @@
 package org.baton.core.assembly;
 
+import org.baton.core.state.Zones;
+import org.baton.api.ZoneStatus;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -296,6 +298,11 @@ public final class StackMember implements ManagedMember {
     return driver
         .getPendingCalls()
         .submitCall(result -> result.accept(driver.requestEviction(removal)));
+  }
+
+  @Override
+  public ZoneStatus getZoneStatus() {
+    return driver.getStatusPublisher().findExecutedState().map(Zones::describeZones).orElse(ZoneStatus.NONE);
   }
 
   @Override

@@ -186,7 +186,7 @@ public final class Cluster {
   }
 
   Release getRelease(int nodeIndex) {
-    return releases.getOrDefault(nodeIndex, Release.CURRENT);
+    return releases.getOrDefault(nodeIndex, settings.release());
   }
 
   /** A member that fails with {@code text} in its detail is no violation. */

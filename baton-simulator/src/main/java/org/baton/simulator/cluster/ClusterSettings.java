@@ -1,5 +1,6 @@
 package org.baton.simulator.cluster;
 
+import org.baton.core.platform.Release;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.baton.simulator.platform.SimulatedNetwork;
  * @param snapshotBytes the size of the application's state
  * @param archive empty for a memory-only group
  * @param zoneCount the number of zones to which the hosts are dealt in turn, or 0
+ * @param release what a node runs until another is installed
  */
 public record ClusterSettings(
     int memberCount,
@@ -27,7 +29,8 @@ public record ClusterSettings(
     long retentionBytes,
     int snapshotBytes,
     Optional<Archive> archive,
-    int zoneCount) {
+    int zoneCount,
+    Release release) {
 
   /** The archive's settings in {@link MemberConfig}. */
   public record Archive(int memberCount, long snapshotIntervalBytes, long historyBytes) {
@@ -51,7 +54,7 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        Optional.empty(), 0);
+        Optional.empty(), 0, Release.CURRENT);
   }
 
   /** One member per host, with the default modules. */
@@ -67,7 +70,7 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        archive, zoneCount);
+        archive, zoneCount, release);
   }
 
   public ClusterSettings withHostCount(int newHostCount) {
@@ -78,7 +81,7 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        archive, zoneCount);
+        archive, zoneCount, release);
   }
 
   public ClusterSettings withBuffers(int newSendBufferBytes, long newRetentionBytes) {
@@ -89,7 +92,7 @@ public record ClusterSettings(
         newSendBufferBytes,
         newRetentionBytes,
         snapshotBytes,
-        archive, zoneCount);
+        archive, zoneCount, release);
   }
 
   public ClusterSettings withSnapshotBytes(int newSnapshotBytes) {
@@ -100,7 +103,7 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         newSnapshotBytes,
-        archive, zoneCount);
+        archive, zoneCount, release);
   }
 
   public ClusterSettings withArchive(Archive newArchive) {
@@ -111,11 +114,15 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        Optional.of(newArchive), zoneCount);
+        Optional.of(newArchive), zoneCount, release);
   }
 
   public ClusterSettings withZoneCount(int newZoneCount) {
-    return new ClusterSettings(memberCount, hostCount, modules, sendBufferBytes, retentionBytes, snapshotBytes, archive, newZoneCount);
+    return new ClusterSettings(memberCount, hostCount, modules, sendBufferBytes, retentionBytes, snapshotBytes, archive, newZoneCount, release);
+  }
+
+  public ClusterSettings withRelease(Release newRelease) {
+    return new ClusterSettings(memberCount, hostCount, modules, sendBufferBytes, retentionBytes, snapshotBytes, archive, zoneCount, newRelease);
   }
 
   MemberConfig createConfig(int nodeIndex, List<String> seeds) {

@@ -50,7 +50,7 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
 
   private volatile boolean hasMajority;
   private volatile List<ArchiveMember> archiveMembers = List.of();
-  private @Nullable GroupState state;
+  private volatile @Nullable GroupState state;
   private View view = INITIAL_STATUS.view();
   private boolean stale = true;
   private long publishedNanos;
@@ -176,6 +176,7 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
     return finalState.findDurableState();
   }
 
+  /** Thread-safe. */
   public Optional<GroupState> findExecutedState() {
     return Optional.ofNullable(state);
   }
