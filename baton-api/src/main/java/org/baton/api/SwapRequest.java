@@ -1,4 +1,5 @@
 package org.baton.api;
+import java.time.Duration;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,13 +15,18 @@ import java.util.UUID;
  * @param artifacts the jars that {@code modules} name
  * @param authorization an operator's signature from {@link Credentials#sign}, which a group with
  *     credentials requires; otherwise empty
+ * @param shadow see {@link #withShadow}
+ * @param declaredLatency see {@link #withDeclaredLatency}
  */
 public record SwapRequest(
     String id,
     Mode mode,
     List<ModuleSpec> modules,
     List<Artifact> artifacts,
-    String authorization) {
+    String authorization, Duration shadow, Duration declaredLatency) {
+  public static final Duration MAX_SHADOW = Duration.ofMinutes(10);
+  public static final Duration MAX_DECLARED_LATENCY = Duration.ofSeconds(1);
+
   public enum Mode {
     /** Prepares the modules, runs their trial, and activates them. */
     SWAP,
@@ -45,6 +51,12 @@ public record SwapRequest(
     if (modules.stream().map(ModuleSpec::kind).distinct().count() != modules.size()) {
       throw new IllegalArgumentException("modules " + modules + " repeat a module kind");
     }
+    requireInRange("shadow", shadow, MAX_SHADOW);
+    requireInRange("declaredLatency", declaredLatency, MAX_DECLARED_LATENCY);
+  }
+
+  public SwapRequest(String id, Mode mode, List<ModuleSpec> modules, List<Artifact> artifacts, String authorization) {
+    this(id, mode, modules, artifacts, authorization, Duration.ZERO, Duration.ZERO);
   }
 
   public static SwapRequest of(ModuleSpec... modules) {
@@ -62,14 +74,46 @@ public record SwapRequest(
   }
 
   public SwapRequest withId(String newId) {
-    return new SwapRequest(newId, mode, modules, artifacts, authorization);
+    return new SwapRequest(newId, mode, modules, artifacts, authorization, shadow, declaredLatency);
   }
 
   public SwapRequest withArtifacts(Artifact... jars) {
-    return new SwapRequest(id, mode, modules, List.of(jars), authorization);
+    return new SwapRequest(id, mode, modules, List.of(jars), authorization, shadow, declaredLatency);
   }
 
   public SwapRequest asDryRun() {
-    return new SwapRequest(id, Mode.DRY_RUN, modules, artifacts, authorization);
+    return new SwapRequest(id, Mode.DRY_RUN, modules, artifacts, authorization, shadow, declaredLatency);
+  }
+
+  /**
+   * Compares the modules with the active ones for at least {@code duration}, before they pass their
+   * trial. It needs feature level 2.
+   */
+  public SwapRequest withShadow(Duration duration) {
+    return new SwapRequest(id, mode, modules, artifacts, authorization, duration, declaredLatency);
+  }
+
+  /**
+   * Accepts that the order or the multicast module adds {@code latency} on purpose, in its trial and
+   * its probation. It needs feature level 2.
+   */
+  public SwapRequest withDeclaredLatency(Duration latency) {
+    return new SwapRequest(id, mode, modules, artifacts, authorization, shadow, latency);
+  }
+
+  public SwapRequest withAuthorization(String signature) {
+    return new SwapRequest(id, mode, modules, artifacts, signature, shadow, declaredLatency);
+  }
+
+  /** Tells whether the request has a shadow or a declared latency. */
+  public boolean hasComparisonSettings() {
+    return shadow.isPositive() || declaredLatency.isPositive();
+  }
+
+  private static void requireInRange(String name, Duration value, Duration maximum) {
+    if (requireNonNull(value, name).isNegative() || value.compareTo(maximum) > 0) {
+      throw new IllegalArgumentException(
+          "%s of %d ms is outside the range 0 to %d ms".formatted(name, value.toMillis(), maximum.toMillis()));
+    }
   }
 }

@@ -1,4 +1,6 @@
 package org.baton.core.state;
+import org.baton.api.ModuleComparison;
+import org.baton.spi.codec.Since;
 
 import java.util.List;
 import java.util.Map;
@@ -141,24 +143,17 @@ public sealed interface Command {
    *
    * @param trialId see {@link PendingSwap#trialId}
    */
-  record ApproveSwap(String swapId, long trialId, long epoch, RankSet ranks) implements Command {
-    @Override
-    public boolean repeats(Command other) {
-      return mergeWith(other).filter(other::equals).isPresent();
-    }
-
-    @Override
-    public Optional<Command> mergeWith(Command earlier) {
-      return earlier instanceof ApproveSwap approval
-              && approval.swapId.equals(swapId)
-              && approval.trialId == trialId
-              && approval.epoch == epoch
-          ? Optional.of(new ApproveSwap(swapId, trialId, epoch, ranks.union(approval.ranks)))
-          : Optional.empty();
+  record ApproveSwap(String swapId, long trialId, long epoch, RankSet ranks, @Since(2) List<ModuleComparison> comparisons) implements Command {
+    public ApproveSwap(String swapId, long trialId, long epoch, RankSet ranks) {
+      this(swapId, trialId, epoch, ranks, List.of());
     }
   }
 
-  record AbortSwap(String swapId, String reason) implements Command {}
+  record AbortSwap(String swapId, String reason, @Since(2) List<ModuleComparison> comparisons) implements Command {
+    public AbortSwap(String swapId, String reason) {
+      this(swapId, reason, List.of());
+    }
+  }
 
   /** Replaces an instance on all members, because it has failed on one. */
   record RestartModule(ModuleKind kind, long instanceId) implements Command {}
@@ -171,7 +166,11 @@ public sealed interface Command {
   record ConfirmStarts(List<Long> installationIds) implements Command {}
 
   /** An installation is faulty for the whole group, which therefore installs its fallback. */
-  record ReportFault(ModuleKind kind, long installationId, String reason) implements Command {}
+  record ReportFault(ModuleKind kind, long installationId, String reason, @Since(2) List<ModuleComparison> comparisons) implements Command {
+    public ReportFault(ModuleKind kind, long installationId, String reason) {
+      this(kind, installationId, reason, List.of());
+    }
+  }
 
   /**
    * Adds the next view to the {@link ViewRecord} with {@code revision}, or replaces a prepared one.

@@ -1,4 +1,5 @@
 package org.baton.core.state;
+import org.baton.api.ModuleComparison;
 
 import static java.util.Objects.requireNonNull;
 
@@ -111,7 +112,7 @@ final class DeploymentEditor {
   /** Gives a running trial new instances. Its approvals stand. */
   void restartTrial() {
     if (swap != null && swap.isInTrial()) {
-      swap = new PendingSwap(swap.proposal(), swap.modules(), swap.approvals(), reserveTrialIds());
+      swap = new PendingSwap(swap.proposal(), swap.modules(), swap.approvals(), reserveTrialIds(), swap.comparisons());
     }
   }
 
@@ -126,8 +127,10 @@ final class DeploymentEditor {
     if (history.findRecord(proposal, orderedIndex).isPresent()) {
       return;
     }
-    List<ModuleSpec> modules =
-        proposal.mode() == SwapRequest.Mode.ROLLBACK ? rollbackModules : proposal.modules();
+    if (swap != null && swap.proposal().shadowNanos() > 0 && proposal.mode() == SwapRequest.Mode.ROLLBACK && !rollbackModules.isEmpty()) {
+      abortPendingSwap("the rollback " + proposal.id() + " does not wait for the end of its shadow");
+    }
+    List<ModuleSpec> modules = proposal.mode() == SwapRequest.Mode.ROLLBACK ? rollbackModules : proposal.modules();
     PendingSwap requested = new PendingSwap(proposal, modules, List.of(), 0);
     if (swap != null) {
       record(requested, SwapRecord.State.REJECTED, "swap " + swap.getId() + " is in progress");
@@ -147,12 +150,14 @@ final class DeploymentEditor {
       Set<Long> approvals = new LinkedHashSet<>(swap.approvals());
       approvals.addAll(approval.ranks().selectIds(membership.voters()));
       swap =
-          new PendingSwap(swap.proposal(), swap.modules(), List.copyOf(approvals), swap.trialId());
+          new PendingSwap(swap.proposal(), swap.modules(), List.copyOf(approvals), swap.trialId(), approval.comparisons().isEmpty() ? swap.comparisons() : approval.comparisons());
     }
   }
 
   void abortSwap(Command.AbortSwap abort) {
     if (isPending(abort.swapId())) {
+      PendingSwap aborted = requireNonNull(swap);
+      swap = new PendingSwap(aborted.proposal(), aborted.modules(), List.of(), 0, abort.comparisons());
       abortPendingSwap(abort.reason());
     }
   }
@@ -191,24 +196,27 @@ final class DeploymentEditor {
         keepUnchangedInstances(replaced);
       }
     } else {
-      replaceModules(pending.modules());
+      replaceModules(pending.modules(), pending.comparisons());
     }
     updateJarProposals(pending.proposal());
     record(pending, SwapRecord.State.COMPLETED, "");
   }
 
   /** A module that replaces itself keeps its predecessor as the target of a rollback. */
-  private void replaceModules(List<ModuleSpec> modules) {
+  private void replaceModules(List<ModuleSpec> modules, List<ModuleComparison> comparisons) {
     List<ModuleSpec> replacedModules = new ArrayList<>();
     for (ModuleSpec module : modules) {
       Installation current = getInstallation(module.kind());
+      Optional<ModuleComparison> trial = current.trial();
       if (module.equals(current.spec())) {
         install(module, current.fallback());
       } else {
+        trial = comparisons.stream().filter(it -> it.kind() == module.kind()).findAny();
         install(module, current.spec());
         keepUnchangedInstances(current);
         replacedModules.add(current.spec());
       }
+      installations.put(module.kind(), getInstallation(module.kind()).withTrial(trial));
     }
     if (!replacedModules.isEmpty()) {
       rollbackModules = List.copyOf(replacedModules);
@@ -289,7 +297,7 @@ final class DeploymentEditor {
             List.of(failed.fallback()),
             SwapRecord.State.ROLLED_BACK,
             orderedIndex,
-            failed.spec() + " failed: " + fault.reason()),
+            failed.spec() + " failed: " + fault.reason(), fault.comparisons()),
         SwapRequest.Mode.ROLLBACK,
         SwapProposal.UNSIGNED);
   }
@@ -351,7 +359,7 @@ final class DeploymentEditor {
     SwapProposal proposal = subject.proposal();
     record(
         new SwapRecord(
-            proposal.id(), proposal.requester(), subject.modules(), state, orderedIndex, reason),
+            proposal.id(), proposal.requester(), subject.modules(), state, orderedIndex, reason, subject.comparisons()),
         proposal.mode(),
         proposal.expiryMillis());
   }

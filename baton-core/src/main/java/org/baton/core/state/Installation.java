@@ -1,4 +1,6 @@
 package org.baton.core.state;
+import org.baton.api.ModuleComparison;
+import org.baton.spi.codec.Since;
 
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +19,7 @@ import org.baton.api.Peer;
  *     Until then no view, joiner or archive waits for it, and only a failure on all nodes rolls it
  *     back
  * @param componentIds the ids of the current instances of the components of {@code spec}
+ * @param trial the comparison with which a swap has installed it. Its end starts the probation
  */
 public record Installation(
     ModuleSpec spec,
@@ -25,7 +28,7 @@ public record Installation(
     long instanceId,
     Optional<LocalFailure> lastFailure,
     boolean awaitsStart,
-    List<Long> componentIds) {
+    List<Long> componentIds, @Since(2) Optional<ModuleComparison> trial) {
   /**
    * A failure that the group remembers, because the process that saw it may end or lose its term.
    *
@@ -40,7 +43,7 @@ public record Installation(
   }
 
   public Installation(ModuleSpec spec, ModuleSpec fallback, long installationId, long instanceId) {
-    this(spec, fallback, installationId, instanceId, Optional.empty(), false, List.of());
+    this(spec, fallback, installationId, instanceId, Optional.empty(), false, List.of(), Optional.empty());
   }
 
   Installation withInstances(long newInstanceId, List<Long> newComponentIds) {
@@ -51,7 +54,7 @@ public record Installation(
         newInstanceId,
         lastFailure,
         awaitsStart,
-        List.copyOf(newComponentIds));
+        List.copyOf(newComponentIds), trial);
   }
 
   Installation withFailure(LocalFailure failure) {
@@ -60,20 +63,22 @@ public record Installation(
         fallback,
         installationId,
         instanceId,
-        Optional.of(failure),
-        awaitsStart,
-        componentIds);
+        Optional.of(failure), awaitsStart, componentIds, trial);
   }
 
   /** Forgets the last failure, which a start on all nodes has refuted. */
   Installation withConfirmedStart() {
     return new Installation(
-        spec, fallback, installationId, instanceId, Optional.empty(), false, componentIds);
+        spec, fallback, installationId, instanceId, Optional.empty(), false, componentIds, trial);
   }
 
   Installation withPendingStart() {
     return new Installation(
-        spec, fallback, installationId, instanceId, lastFailure, true, componentIds);
+        spec, fallback, installationId, instanceId, lastFailure, true, componentIds, Optional.empty());
+  }
+
+  Installation withTrial(Optional<ModuleComparison> comparison) {
+    return new Installation(spec, fallback, installationId, instanceId, lastFailure, awaitsStart, componentIds, comparison);
   }
 
   /** Tells whether a rollback would install different code or parameters. */

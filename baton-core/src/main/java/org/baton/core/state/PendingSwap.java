@@ -1,4 +1,6 @@
 package org.baton.core.state;
+import org.baton.api.ModuleComparison;
+import org.baton.spi.codec.Since;
 
 import java.util.Collection;
 import java.util.HashSet;
@@ -15,15 +17,30 @@ import org.baton.core.timing.TimingConfig;
  * @param modules the modules to install; for a rollback, they are not in the proposal
  * @param approvals the ids of the voters that have passed the current phase
  * @param trialId 0 while members load the modules; then the first module id of the trial
+ * @param comparisons the figures with which the leader has approved the trial
  */
 public record PendingSwap(
-    SwapProposal proposal, List<ModuleSpec> modules, List<Long> approvals, long trialId) {
+    SwapProposal proposal, List<ModuleSpec> modules, List<Long> approvals, long trialId, @Since(2) List<ModuleComparison> comparisons) {
+  /** From this feature level on, a trial compares its modules with the active ones. */
+  public static final int COMPARISON_LEVEL = 2;
+
+  public static final String LEVEL_REFUSAL =
+      "a shadow or a declared latency needs feature level 2; run 'baton upgrade finalize'";
+
   /** The first ids of a trial: for its main modules, and for the fixed modules that drive them. */
   public static final int TRIAL_MODULE_IDS = 8;
 
   /** Every member starts to load the modules within this time, which no waiver undercuts. */
   public static final long MAX_PREPARATION_DELAY_NANOS =
       TimingConfig.DEFAULT.getGracePeriodNanos() * 4 / 5;
+
+  public PendingSwap(SwapProposal proposal, List<ModuleSpec> modules, List<Long> approvals, long trialId) {
+    this(proposal, modules, approvals, trialId, List.of());
+  }
+
+  public PendingSwap withApprovals(Collection<Long> voterIds) {
+    return new PendingSwap(proposal, modules, List.copyOf(voterIds), trialId, comparisons);
+  }
 
   public String getId() {
     return proposal.id();

@@ -10,14 +10,10 @@ public record RankSet(List<Long> words) {
   public static RankSet of(int... ranks) {
     BitSet bits = new BitSet();
     Arrays.stream(ranks).forEach(bits::set);
-    return copyOf(bits);
+    return new RankSet(Arrays.stream(bits.toLongArray()).boxed().toList());
   }
 
-  RankSet union(RankSet other) {
-    BitSet bits = toBitSet();
-    bits.or(other.toBitSet());
-    return copyOf(bits);
-  }
+  
 
   /** Returns the ids of those of {@code voters} whose index is in this set. */
   List<Long> selectIds(List<Peer> voters) {
@@ -26,9 +22,7 @@ public record RankSet(List<Long> words) {
         .toList();
   }
 
-  private static RankSet copyOf(BitSet bits) {
-    return new RankSet(Arrays.stream(bits.toLongArray()).boxed().toList());
-  }
+  
 
   private BitSet toBitSet() {
     return BitSet.valueOf(words.stream().mapToLong(Long::longValue).toArray());

@@ -1,4 +1,6 @@
 package org.baton.core.state;
+import java.time.Duration;
+import org.baton.spi.codec.Since;
 
 import java.util.List;
 import org.baton.api.ModuleSpec;
@@ -18,8 +20,18 @@ public record SwapProposal(
     String authorization,
     String requester,
     long initiatorId,
-    long expiryMillis) {
+    long expiryMillis, @Since(2) long shadowNanos, @Since(2) long declaredLatencyNanos) {
   public static final long UNSIGNED = 0;
+
+  public SwapProposal {
+    // A decoded proposal must be a valid request too.
+    shadowNanos = Math.clamp(shadowNanos, 0, SwapRequest.MAX_SHADOW.toNanos());
+    declaredLatencyNanos = Math.clamp(declaredLatencyNanos, 0, SwapRequest.MAX_DECLARED_LATENCY.toNanos());
+  }
+
+  public SwapProposal(String id, SwapRequest.Mode mode, List<ModuleSpec> modules, String authorization, String requester, long initiatorId, long expiryMillis) {
+    this(id, mode, modules, authorization, requester, initiatorId, expiryMillis, 0, 0);
+  }
 
   /** Tells whether this is the request with these values. A rollback names no modules. */
   public boolean matchesRequest(SwapRequest.Mode otherMode, List<ModuleSpec> otherModules) {
@@ -39,6 +51,6 @@ public record SwapProposal(
   }
 
   public SwapRequest toRequest() {
-    return new SwapRequest(id, mode, modules, List.of(), authorization);
+    return new SwapRequest(id, mode, modules, List.of(), authorization, Duration.ofNanos(shadowNanos), Duration.ofNanos(declaredLatencyNanos));
   }
 }

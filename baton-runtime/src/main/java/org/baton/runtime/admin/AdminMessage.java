@@ -1,4 +1,5 @@
 package org.baton.runtime.admin;
+import org.baton.spi.codec.Since;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -41,18 +42,17 @@ sealed interface AdminMessage {
       String id,
       SwapRequest.Mode mode,
       List<ModuleSpec> modules,
-      List<byte[]> jars,
-      String authorization)
+      List<byte[]> jars, String authorization, @Since(2) long shadowNanos, @Since(2) long declaredLatencyNanos)
       implements AdminMessage {
     static Swap of(SwapRequest request) {
       List<byte[]> jars = request.artifacts().stream().map(Artifact::copyBytes).toList();
       return new Swap(
-          request.id(), request.mode(), request.modules(), jars, request.authorization());
+          request.id(), request.mode(), request.modules(), jars, request.authorization(), request.shadow().toNanos(), request.declaredLatency().toNanos());
     }
 
     SwapRequest toRequest() {
       List<Artifact> artifacts = jars.stream().map(Artifact::new).toList();
-      return new SwapRequest(id, mode, modules, artifacts, authorization);
+      return new SwapRequest(id, mode, modules, artifacts, authorization, Duration.ofNanos(shadowNanos), Duration.ofNanos(declaredLatencyNanos));
     }
   }
 

@@ -27,9 +27,7 @@ public final class SwapSigner {
   static SwapRequest sign(Credentials files, String group, SwapRequest request, Instant expiry) {
     LoadedCredentials operator = LoadedCredentials.load(files);
     try {
-      String authorization = RequestSignature.sign(request, operator, group, expiry);
-      return new SwapRequest(
-          request.id(), request.mode(), request.modules(), request.artifacts(), authorization);
+      return request.withAuthorization(RequestSignature.sign(request, operator, group, expiry));
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException(
           "cannot sign with " + files.privateKey() + ": " + e.getMessage(), e);

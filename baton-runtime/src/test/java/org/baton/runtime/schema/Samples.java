@@ -1,4 +1,5 @@
 package org.baton.runtime.schema;
+import org.baton.api.SinceLevel;
 
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Constructor;
@@ -36,6 +37,10 @@ final class Samples {
   }
 
   static boolean existsAt(AnnotatedElement element, int level) {
+    SinceLevel apiSince = element.getAnnotation(SinceLevel.class);
+    if (apiSince != null) {
+      return apiSince.value();
+    }
     Since since = element.getAnnotation(Since.class);
     return since == null || since.value() <= level;
   }

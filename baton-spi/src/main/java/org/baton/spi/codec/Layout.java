@@ -1,4 +1,5 @@
 package org.baton.spi.codec;
+import org.baton.api.SinceLevel;
 
 import java.lang.reflect.AnnotatedElement;
 
@@ -28,7 +29,9 @@ abstract class Layout {
 
   static int readLevel(AnnotatedElement element) {
     Since since = element.getAnnotation(Since.class);
-    return since == null ? 0 : since.value();
+    // The API's records cannot depend on this package.
+    SinceLevel apiSince = element.getAnnotation(SinceLevel.class);
+    return since != null ? since.value() : apiSince != null ? apiSince.value() : 0;
   }
 
   abstract void write(WireWriter out, Object value);

@@ -84,17 +84,20 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
       finishedSwaps.add(proposal.createRejection(0, reason));
       return;
     }
-    if (state != null
-        && state.lacksSecondCopy()
-        && proposal.mode() != SwapRequest.Mode.DRY_RUN
-        && !isRecorded(proposal.id())) {
-      finishedSwaps.add(
-          proposal.createRejection(
-              node.getExecutedPosition().lastIndex(), SoleVoters.SWAP_REFUSAL));
+    String refusal = state == null || isRecorded(proposal.id()) ? null : findRefusal(proposal, state);
+    if (refusal != null) {
+      finishedSwaps.add(proposal.createRejection(node.getExecutedPosition().lastIndex(), refusal));
       return;
     }
     ownRequests.putIfAbsent(proposal.id(), proposal);
     requestTimer.schedule(0);
+  }
+
+  private static @Nullable String findRefusal(SwapProposal proposal, GroupState current) {
+    if (current.getLevel() < PendingSwap.COMPARISON_LEVEL && proposal.toRequest().hasComparisonSettings()) {
+      return PendingSwap.LEVEL_REFUSAL;
+    }
+    return current.lacksSecondCopy() && proposal.mode() != SwapRequest.Mode.DRY_RUN ? SoleVoters.SWAP_REFUSAL : null;
   }
 
   /** Passes on this member's requests that have reached their final state. */

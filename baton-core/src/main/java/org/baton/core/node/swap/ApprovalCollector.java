@@ -86,8 +86,7 @@ final class ApprovalCollector {
 
   /** Returns {@code current} as it will be once the collected approvals are ordered. */
   PendingSwap withCollectedApprovals(PendingSwap current) {
-    return new PendingSwap(
-        current.proposal(), current.modules(), List.copyOf(approvedIds), current.trialId());
+    return current.withApprovals(approvedIds);
   }
 
   /** Returns the command that the leader must submit, or null. */

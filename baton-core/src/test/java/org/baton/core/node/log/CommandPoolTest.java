@@ -27,9 +27,11 @@ final class CommandPoolTest {
           });
 
   @Test
-  void mergesTheApprovalsOfOnePhaseIntoOneBitPerVoter() {
-    IntStream.range(0, 1024).forEach(rank -> pool.add(createApproval(RankSet.of(rank))));
-    pool.add(createApproval(RankSet.of(7)));
+  void keepsARepeatedApprovalOnce() {
+    Command approval = createApproval(RankSet.of(IntStream.range(0, 1024).toArray()));
+
+    pool.add(approval);
+    pool.add(approval);
 
     assertThat(pool.toList())
         .containsExactly(createApproval(new RankSet(Collections.nCopies(16, -1L))));
@@ -47,16 +49,6 @@ final class CommandPoolTest {
     approvals.forEach(pool::add);
 
     assertThat(pool.toList()).isEqualTo(approvals);
-  }
-
-  @Test
-  void approvalRepeatsOnlyACommandThatContainsItsRank() {
-    pool.add(createApproval(RankSet.of(1)));
-    pool.add(createApproval(RankSet.of(70)));
-    Command merged = pool.toList().getFirst();
-
-    assertThat(createApproval(RankSet.of(1)).repeats(merged)).isTrue();
-    assertThat(createApproval(RankSet.of(2)).repeats(merged)).isFalse();
   }
 
   private static Command createApproval(RankSet ranks) {
