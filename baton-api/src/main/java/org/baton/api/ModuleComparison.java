@@ -26,7 +26,8 @@ public record ModuleComparison(
    * order, and from a sender's node to another node for multicast. A detector has no samples.
    *
    * @param cpuMicrosPerSecond the time in its handlers, on the node where that is highest
-   * @param framesPerSecond its own messages on all nodes together, without the blocks that it routes
+   * @param framesPerSecond its own messages on all nodes together, without the blocks that it
+   *     routes
    * @param falseSuspicionCount a detector's suspicions of members that then proved to be running
    */
   public record Figures(

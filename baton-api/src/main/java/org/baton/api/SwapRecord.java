@@ -11,7 +11,13 @@ import java.util.List;
  * @param comparisons one for each kind of module that was measured
  */
 public record SwapRecord(
-    String id, String requester, List<ModuleSpec> modules, State state, long index, String reason, @SinceLevel(2) List<ModuleComparison> comparisons) {
+    String id,
+    String requester,
+    List<ModuleSpec> modules,
+    State state,
+    long index,
+    String reason,
+    @SinceLevel(2) List<ModuleComparison> comparisons) {
   public enum State {
     /** The request is ordered. Members are loading the modules and running their trial. */
     PREPARING,
@@ -32,7 +38,13 @@ public record SwapRecord(
     comparisons = List.copyOf(comparisons);
   }
 
-  public SwapRecord(String id, String requester, List<ModuleSpec> modules, State state, long index, String reason) {
+  public SwapRecord(
+      String id,
+      String requester,
+      List<ModuleSpec> modules,
+      State state,
+      long index,
+      String reason) {
     this(id, requester, modules, state, index, reason, List.of());
   }
 }

@@ -1,8 +1,8 @@
 package org.baton.api;
-import java.time.Duration;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 
@@ -23,7 +23,9 @@ public record SwapRequest(
     Mode mode,
     List<ModuleSpec> modules,
     List<Artifact> artifacts,
-    String authorization, Duration shadow, Duration declaredLatency) {
+    String authorization,
+    Duration shadow,
+    Duration declaredLatency) {
   public static final Duration MAX_SHADOW = Duration.ofMinutes(10);
   public static final Duration MAX_DECLARED_LATENCY = Duration.ofSeconds(1);
 
@@ -55,7 +57,12 @@ public record SwapRequest(
     requireInRange("declaredLatency", declaredLatency, MAX_DECLARED_LATENCY);
   }
 
-  public SwapRequest(String id, Mode mode, List<ModuleSpec> modules, List<Artifact> artifacts, String authorization) {
+  public SwapRequest(
+      String id,
+      Mode mode,
+      List<ModuleSpec> modules,
+      List<Artifact> artifacts,
+      String authorization) {
     this(id, mode, modules, artifacts, authorization, Duration.ZERO, Duration.ZERO);
   }
 
@@ -78,11 +85,13 @@ public record SwapRequest(
   }
 
   public SwapRequest withArtifacts(Artifact... jars) {
-    return new SwapRequest(id, mode, modules, List.of(jars), authorization, shadow, declaredLatency);
+    return new SwapRequest(
+        id, mode, modules, List.of(jars), authorization, shadow, declaredLatency);
   }
 
   public SwapRequest asDryRun() {
-    return new SwapRequest(id, Mode.DRY_RUN, modules, artifacts, authorization, shadow, declaredLatency);
+    return new SwapRequest(
+        id, Mode.DRY_RUN, modules, artifacts, authorization, shadow, declaredLatency);
   }
 
   /**
@@ -94,8 +103,8 @@ public record SwapRequest(
   }
 
   /**
-   * Accepts that the order or the multicast module adds {@code latency} on purpose, in its trial and
-   * its probation. It needs feature level 2.
+   * Accepts that the order or the multicast module adds {@code latency} on purpose, in its trial
+   * and its probation. It needs feature level 2.
    */
   public SwapRequest withDeclaredLatency(Duration latency) {
     return new SwapRequest(id, mode, modules, artifacts, authorization, shadow, latency);
@@ -113,7 +122,8 @@ public record SwapRequest(
   private static void requireInRange(String name, Duration value, Duration maximum) {
     if (requireNonNull(value, name).isNegative() || value.compareTo(maximum) > 0) {
       throw new IllegalArgumentException(
-          "%s of %d ms is outside the range 0 to %d ms".formatted(name, value.toMillis(), maximum.toMillis()));
+          "%s of %d ms is outside the range 0 to %d ms"
+              .formatted(name, value.toMillis(), maximum.toMillis()));
     }
   }
 }

@@ -93,7 +93,9 @@ final class SwapRequests {
             request.authorization(),
             grant.operator(),
             self.id(),
-            grant.expiryMillis(), request.shadow().toNanos(), request.declaredLatency().toNanos());
+            grant.expiryMillis(),
+            request.shadow().toNanos(),
+            request.declaredLatency().toNanos());
     Submission sameId = submissions.get(request.id());
     if (sameId != null) {
       if (sameId.proposal().matchesRequest(request.mode(), request.modules())) {

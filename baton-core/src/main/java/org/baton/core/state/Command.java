@@ -1,12 +1,12 @@
 package org.baton.core.state;
-import org.baton.api.ModuleComparison;
-import org.baton.spi.codec.Since;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.baton.api.ModuleComparison;
 import org.baton.api.ModuleKind;
+import org.baton.spi.codec.Since;
 
 /**
  * An instruction to the group, ordered in a slot. Commands may be lost, repeated or late, so each
@@ -143,13 +143,20 @@ public sealed interface Command {
    *
    * @param trialId see {@link PendingSwap#trialId}
    */
-  record ApproveSwap(String swapId, long trialId, long epoch, RankSet ranks, @Since(2) List<ModuleComparison> comparisons) implements Command {
+  record ApproveSwap(
+      String swapId,
+      long trialId,
+      long epoch,
+      RankSet ranks,
+      @Since(2) List<ModuleComparison> comparisons)
+      implements Command {
     public ApproveSwap(String swapId, long trialId, long epoch, RankSet ranks) {
       this(swapId, trialId, epoch, ranks, List.of());
     }
   }
 
-  record AbortSwap(String swapId, String reason, @Since(2) List<ModuleComparison> comparisons) implements Command {
+  record AbortSwap(String swapId, String reason, @Since(2) List<ModuleComparison> comparisons)
+      implements Command {
     public AbortSwap(String swapId, String reason) {
       this(swapId, reason, List.of());
     }
@@ -166,7 +173,12 @@ public sealed interface Command {
   record ConfirmStarts(List<Long> installationIds) implements Command {}
 
   /** An installation is faulty for the whole group, which therefore installs its fallback. */
-  record ReportFault(ModuleKind kind, long installationId, String reason, @Since(2) List<ModuleComparison> comparisons) implements Command {
+  record ReportFault(
+      ModuleKind kind,
+      long installationId,
+      String reason,
+      @Since(2) List<ModuleComparison> comparisons)
+      implements Command {
     public ReportFault(ModuleKind kind, long installationId, String reason) {
       this(kind, installationId, reason, List.of());
     }

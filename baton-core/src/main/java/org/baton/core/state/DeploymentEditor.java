@@ -1,5 +1,4 @@
 package org.baton.core.state;
-import org.baton.api.ModuleComparison;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.baton.api.ModuleComparison;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
@@ -112,7 +112,13 @@ final class DeploymentEditor {
   /** Gives a running trial new instances. Its approvals stand. */
   void restartTrial() {
     if (swap != null && swap.isInTrial()) {
-      swap = new PendingSwap(swap.proposal(), swap.modules(), swap.approvals(), reserveTrialIds(), swap.comparisons());
+      swap =
+          new PendingSwap(
+              swap.proposal(),
+              swap.modules(),
+              swap.approvals(),
+              reserveTrialIds(),
+              swap.comparisons());
     }
   }
 
@@ -127,10 +133,15 @@ final class DeploymentEditor {
     if (history.findRecord(proposal, orderedIndex).isPresent()) {
       return;
     }
-    if (swap != null && swap.proposal().shadowNanos() > 0 && proposal.mode() == SwapRequest.Mode.ROLLBACK && !rollbackModules.isEmpty()) {
-      abortPendingSwap("the rollback " + proposal.id() + " does not wait for the end of its shadow");
+    if (swap != null
+        && swap.proposal().shadowNanos() > 0
+        && proposal.mode() == SwapRequest.Mode.ROLLBACK
+        && !rollbackModules.isEmpty()) {
+      abortPendingSwap(
+          "the rollback " + proposal.id() + " does not wait for the end of its shadow");
     }
-    List<ModuleSpec> modules = proposal.mode() == SwapRequest.Mode.ROLLBACK ? rollbackModules : proposal.modules();
+    List<ModuleSpec> modules =
+        proposal.mode() == SwapRequest.Mode.ROLLBACK ? rollbackModules : proposal.modules();
     PendingSwap requested = new PendingSwap(proposal, modules, List.of(), 0);
     if (swap != null) {
       record(requested, SwapRecord.State.REJECTED, "swap " + swap.getId() + " is in progress");
@@ -150,14 +161,20 @@ final class DeploymentEditor {
       Set<Long> approvals = new LinkedHashSet<>(swap.approvals());
       approvals.addAll(approval.ranks().selectIds(membership.voters()));
       swap =
-          new PendingSwap(swap.proposal(), swap.modules(), List.copyOf(approvals), swap.trialId(), approval.comparisons().isEmpty() ? swap.comparisons() : approval.comparisons());
+          new PendingSwap(
+              swap.proposal(),
+              swap.modules(),
+              List.copyOf(approvals),
+              swap.trialId(),
+              approval.comparisons().isEmpty() ? swap.comparisons() : approval.comparisons());
     }
   }
 
   void abortSwap(Command.AbortSwap abort) {
     if (isPending(abort.swapId())) {
       PendingSwap aborted = requireNonNull(swap);
-      swap = new PendingSwap(aborted.proposal(), aborted.modules(), List.of(), 0, abort.comparisons());
+      swap =
+          new PendingSwap(aborted.proposal(), aborted.modules(), List.of(), 0, abort.comparisons());
       abortPendingSwap(abort.reason());
     }
   }
@@ -297,7 +314,8 @@ final class DeploymentEditor {
             List.of(failed.fallback()),
             SwapRecord.State.ROLLED_BACK,
             orderedIndex,
-            failed.spec() + " failed: " + fault.reason(), fault.comparisons()),
+            failed.spec() + " failed: " + fault.reason(),
+            fault.comparisons()),
         SwapRequest.Mode.ROLLBACK,
         SwapProposal.UNSIGNED);
   }
@@ -359,7 +377,13 @@ final class DeploymentEditor {
     SwapProposal proposal = subject.proposal();
     record(
         new SwapRecord(
-            proposal.id(), proposal.requester(), subject.modules(), state, orderedIndex, reason, subject.comparisons()),
+            proposal.id(),
+            proposal.requester(),
+            subject.modules(),
+            state,
+            orderedIndex,
+            reason,
+            subject.comparisons()),
         proposal.mode(),
         proposal.expiryMillis());
   }

@@ -1,11 +1,11 @@
 package org.baton.core.state;
-import org.baton.api.ModuleComparison;
-import org.baton.spi.codec.Since;
 
 import java.util.List;
 import java.util.Optional;
+import org.baton.api.ModuleComparison;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.spi.codec.Since;
 
 /**
  * The modules of one kind.
@@ -28,7 +28,8 @@ public record Installation(
     long instanceId,
     Optional<LocalFailure> lastFailure,
     boolean awaitsStart,
-    List<Long> componentIds, @Since(2) Optional<ModuleComparison> trial) {
+    List<Long> componentIds,
+    @Since(2) Optional<ModuleComparison> trial) {
   /**
    * A failure that the group remembers, because the process that saw it may end or lose its term.
    *
@@ -43,7 +44,15 @@ public record Installation(
   }
 
   public Installation(ModuleSpec spec, ModuleSpec fallback, long installationId, long instanceId) {
-    this(spec, fallback, installationId, instanceId, Optional.empty(), false, List.of(), Optional.empty());
+    this(
+        spec,
+        fallback,
+        installationId,
+        instanceId,
+        Optional.empty(),
+        false,
+        List.of(),
+        Optional.empty());
   }
 
   Installation withInstances(long newInstanceId, List<Long> newComponentIds) {
@@ -54,7 +63,8 @@ public record Installation(
         newInstanceId,
         lastFailure,
         awaitsStart,
-        List.copyOf(newComponentIds), trial);
+        List.copyOf(newComponentIds),
+        trial);
   }
 
   Installation withFailure(LocalFailure failure) {
@@ -63,7 +73,10 @@ public record Installation(
         fallback,
         installationId,
         instanceId,
-        Optional.of(failure), awaitsStart, componentIds, trial);
+        Optional.of(failure),
+        awaitsStart,
+        componentIds,
+        trial);
   }
 
   /** Forgets the last failure, which a start on all nodes has refuted. */
@@ -74,11 +87,26 @@ public record Installation(
 
   Installation withPendingStart() {
     return new Installation(
-        spec, fallback, installationId, instanceId, lastFailure, true, componentIds, Optional.empty());
+        spec,
+        fallback,
+        installationId,
+        instanceId,
+        lastFailure,
+        true,
+        componentIds,
+        Optional.empty());
   }
 
   Installation withTrial(Optional<ModuleComparison> comparison) {
-    return new Installation(spec, fallback, installationId, instanceId, lastFailure, awaitsStart, componentIds, comparison);
+    return new Installation(
+        spec,
+        fallback,
+        installationId,
+        instanceId,
+        lastFailure,
+        awaitsStart,
+        componentIds,
+        comparison);
   }
 
   /** Tells whether a rollback would install different code or parameters. */

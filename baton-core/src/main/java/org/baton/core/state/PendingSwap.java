@@ -1,15 +1,15 @@
 package org.baton.core.state;
-import org.baton.api.ModuleComparison;
-import org.baton.spi.codec.Since;
 
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.baton.api.ModuleComparison;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.core.timing.TimingConfig;
+import org.baton.spi.codec.Since;
 
 /**
  * The one swap in progress.
@@ -20,7 +20,11 @@ import org.baton.core.timing.TimingConfig;
  * @param comparisons the figures with which the leader has approved the trial
  */
 public record PendingSwap(
-    SwapProposal proposal, List<ModuleSpec> modules, List<Long> approvals, long trialId, @Since(2) List<ModuleComparison> comparisons) {
+    SwapProposal proposal,
+    List<ModuleSpec> modules,
+    List<Long> approvals,
+    long trialId,
+    @Since(2) List<ModuleComparison> comparisons) {
   /** From this feature level on, a trial compares its modules with the active ones. */
   public static final int COMPARISON_LEVEL = 2;
 
@@ -34,7 +38,8 @@ public record PendingSwap(
   public static final long MAX_PREPARATION_DELAY_NANOS =
       TimingConfig.DEFAULT.getGracePeriodNanos() * 4 / 5;
 
-  public PendingSwap(SwapProposal proposal, List<ModuleSpec> modules, List<Long> approvals, long trialId) {
+  public PendingSwap(
+      SwapProposal proposal, List<ModuleSpec> modules, List<Long> approvals, long trialId) {
     this(proposal, modules, approvals, trialId, List.of());
   }
 

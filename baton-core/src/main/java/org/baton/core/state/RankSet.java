@@ -13,16 +13,12 @@ public record RankSet(List<Long> words) {
     return new RankSet(Arrays.stream(bits.toLongArray()).boxed().toList());
   }
 
-  
-
   /** Returns the ids of those of {@code voters} whose index is in this set. */
   List<Long> selectIds(List<Peer> voters) {
     return toBitSet().get(0, voters.size()).stream()
         .mapToObj(rank -> voters.get(rank).id())
         .toList();
   }
-
-  
 
   private BitSet toBitSet() {
     return BitSet.valueOf(words.stream().mapToLong(Long::longValue).toArray());

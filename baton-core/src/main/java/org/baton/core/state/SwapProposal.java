@@ -1,11 +1,11 @@
 package org.baton.core.state;
-import java.time.Duration;
-import org.baton.spi.codec.Since;
 
+import java.time.Duration;
 import java.util.List;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.spi.codec.Since;
 
 /**
  * A {@link SwapRequest} as it is ordered: without its jars, which travel by hash.
@@ -20,16 +20,26 @@ public record SwapProposal(
     String authorization,
     String requester,
     long initiatorId,
-    long expiryMillis, @Since(2) long shadowNanos, @Since(2) long declaredLatencyNanos) {
+    long expiryMillis,
+    @Since(2) long shadowNanos,
+    @Since(2) long declaredLatencyNanos) {
   public static final long UNSIGNED = 0;
 
   public SwapProposal {
     // A decoded proposal must be a valid request too.
     shadowNanos = Math.clamp(shadowNanos, 0, SwapRequest.MAX_SHADOW.toNanos());
-    declaredLatencyNanos = Math.clamp(declaredLatencyNanos, 0, SwapRequest.MAX_DECLARED_LATENCY.toNanos());
+    declaredLatencyNanos =
+        Math.clamp(declaredLatencyNanos, 0, SwapRequest.MAX_DECLARED_LATENCY.toNanos());
   }
 
-  public SwapProposal(String id, SwapRequest.Mode mode, List<ModuleSpec> modules, String authorization, String requester, long initiatorId, long expiryMillis) {
+  public SwapProposal(
+      String id,
+      SwapRequest.Mode mode,
+      List<ModuleSpec> modules,
+      String authorization,
+      String requester,
+      long initiatorId,
+      long expiryMillis) {
     this(id, mode, modules, authorization, requester, initiatorId, expiryMillis, 0, 0);
   }
 
@@ -51,6 +61,13 @@ public record SwapProposal(
   }
 
   public SwapRequest toRequest() {
-    return new SwapRequest(id, mode, modules, List.of(), authorization, Duration.ofNanos(shadowNanos), Duration.ofNanos(declaredLatencyNanos));
+    return new SwapRequest(
+        id,
+        mode,
+        modules,
+        List.of(),
+        authorization,
+        Duration.ofNanos(shadowNanos),
+        Duration.ofNanos(declaredLatencyNanos));
   }
 }

@@ -1,5 +1,4 @@
 package org.baton.runtime.admin;
-import org.baton.spi.codec.Since;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -17,6 +16,7 @@ import org.baton.core.state.UpgradeStatus;
 import org.baton.core.system.VersionedCodec;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
+import org.baton.spi.codec.Since;
 import org.baton.transport.AdminConnection;
 
 /**
@@ -42,17 +42,33 @@ sealed interface AdminMessage {
       String id,
       SwapRequest.Mode mode,
       List<ModuleSpec> modules,
-      List<byte[]> jars, String authorization, @Since(2) long shadowNanos, @Since(2) long declaredLatencyNanos)
+      List<byte[]> jars,
+      String authorization,
+      @Since(2) long shadowNanos,
+      @Since(2) long declaredLatencyNanos)
       implements AdminMessage {
     static Swap of(SwapRequest request) {
       List<byte[]> jars = request.artifacts().stream().map(Artifact::copyBytes).toList();
       return new Swap(
-          request.id(), request.mode(), request.modules(), jars, request.authorization(), request.shadow().toNanos(), request.declaredLatency().toNanos());
+          request.id(),
+          request.mode(),
+          request.modules(),
+          jars,
+          request.authorization(),
+          request.shadow().toNanos(),
+          request.declaredLatency().toNanos());
     }
 
     SwapRequest toRequest() {
       List<Artifact> artifacts = jars.stream().map(Artifact::new).toList();
-      return new SwapRequest(id, mode, modules, artifacts, authorization, Duration.ofNanos(shadowNanos), Duration.ofNanos(declaredLatencyNanos));
+      return new SwapRequest(
+          id,
+          mode,
+          modules,
+          artifacts,
+          authorization,
+          Duration.ofNanos(shadowNanos),
+          Duration.ofNanos(declaredLatencyNanos));
     }
   }
 

@@ -16,8 +16,8 @@ import org.baton.spi.codec.Codec;
  * data.
  *
  * <p>A group retains the request that installed a jar, and verifies it again in later releases, so
- * the layouts of version 1 never change. To sign a further field, add a statement with a purpose
- * of its own, and use the earlier one only for requests that leave the field unset.
+ * the layouts of version 1 never change. To sign a further field, add a statement with a purpose of
+ * its own, and use the earlier one only for requests that leave the field unset.
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Authorization(long expiryMillis, byte[] certificateChain, byte[] signature) {
@@ -69,9 +69,16 @@ record Authorization(long expiryMillis, byte[] certificateChain, byte[] signatur
         };
     var modules = request.modules().stream().flatMap(Authorization::toSignedModules).toList();
     var base = new Statement(PURPOSE, group, request.id(), mode, modules, expiryMillis);
-    byte[] statement = request.hasComparisonSettings()
-        ? Codec.ofFixedLayout(ComparisonStatement.class).encode(new ComparisonStatement(COMPARISON_PURPOSE, base, request.shadow().toNanos(), request.declaredLatency().toNanos()))
-        : Codec.ofFixedLayout(Statement.class).encode(base);
+    byte[] statement =
+        request.hasComparisonSettings()
+            ? Codec.ofFixedLayout(ComparisonStatement.class)
+                .encode(
+                    new ComparisonStatement(
+                        COMPARISON_PURPOSE,
+                        base,
+                        request.shadow().toNanos(),
+                        request.declaredLatency().toNanos()))
+            : Codec.ofFixedLayout(Statement.class).encode(base);
     ByteBuffer data = ByteBuffer.allocate(statement.length + certificateChain.length);
     return data.put(statement).put(certificateChain).array();
   }

@@ -1,5 +1,4 @@
 package org.baton.runtime.schema;
-import org.baton.api.SinceLevel;
 
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Constructor;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.baton.api.SinceLevel;
 import org.baton.core.platform.Release;
 import org.baton.spi.codec.Since;
 

@@ -1,7 +1,7 @@
 package org.baton.spi.codec;
-import org.baton.api.SinceLevel;
 
 import java.lang.reflect.AnnotatedElement;
+import org.baton.api.SinceLevel;
 
 /** How the values of one type are written and read. */
 abstract class Layout {

@@ -84,7 +84,8 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
       finishedSwaps.add(proposal.createRejection(0, reason));
       return;
     }
-    String refusal = state == null || isRecorded(proposal.id()) ? null : findRefusal(proposal, state);
+    String refusal =
+        state == null || isRecorded(proposal.id()) ? null : findRefusal(proposal, state);
     if (refusal != null) {
       finishedSwaps.add(proposal.createRejection(node.getExecutedPosition().lastIndex(), refusal));
       return;
@@ -94,10 +95,13 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
   }
 
   private static @Nullable String findRefusal(SwapProposal proposal, GroupState current) {
-    if (current.getLevel() < PendingSwap.COMPARISON_LEVEL && proposal.toRequest().hasComparisonSettings()) {
+    if (current.getLevel() < PendingSwap.COMPARISON_LEVEL
+        && proposal.toRequest().hasComparisonSettings()) {
       return PendingSwap.LEVEL_REFUSAL;
     }
-    return current.lacksSecondCopy() && proposal.mode() != SwapRequest.Mode.DRY_RUN ? SoleVoters.SWAP_REFUSAL : null;
+    return current.lacksSecondCopy() && proposal.mode() != SwapRequest.Mode.DRY_RUN
+        ? SoleVoters.SWAP_REFUSAL
+        : null;
   }
 
   /** Passes on this member's requests that have reached their final state. */
