@@ -39,7 +39,7 @@ final class Samples {
   static boolean existsAt(AnnotatedElement element, int level) {
     SinceLevel apiSince = element.getAnnotation(SinceLevel.class);
     if (apiSince != null) {
-      return apiSince.value();
+      return apiSince.value() <= level;
     }
     Since since = element.getAnnotation(Since.class);
     return since == null || since.value() <= level;
