@@ -1,6 +1,5 @@
 package org.baton.api;
 
-import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Files;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -163,7 +163,8 @@ public record MemberConfig(
         nextSeeds.stream()
             .filter(seed -> !seeds.contains(seed) || learnedSeeds.contains(seed))
             .toList(),
-        allowsVolatileDataDirectory, zone);
+        allowsVolatileDataDirectory,
+        zone);
   }
 
   private static void requireAddress(String setting, String address) {
@@ -238,7 +239,9 @@ public record MemberConfig(
     public Builder zone(String value) {
       require(
           value.matches("[\\w.-]{1,64}"),
-          "zone '" + value + "' is not 1 to 64 ASCII letters, digits, dots, hyphens or underscores");
+          "zone '"
+              + value
+              + "' is not 1 to 64 ASCII letters, digits, dots, hyphens or underscores");
       zone = value.toLowerCase(Locale.ROOT);
       return this;
     }
@@ -394,7 +397,8 @@ public record MemberConfig(
           sharedMemoryDirectory,
           batchInterval,
           List.of(),
-          allowsVolatileDataDirectory, zone);
+          allowsVolatileDataDirectory,
+          zone);
     }
   }
 }

@@ -58,6 +58,7 @@ final class DirectMemoryLimit {
         config.sharedMemoryDirectory(),
         config.batchInterval(),
         config.learnedSeeds(),
-        config.allowsVolatileDataDirectory(), config.zone());
+        config.allowsVolatileDataDirectory(),
+        config.zone());
   }
 }

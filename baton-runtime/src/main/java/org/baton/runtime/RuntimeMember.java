@@ -1,6 +1,5 @@
 package org.baton.runtime;
 
-import org.baton.api.ZoneStatus;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -30,6 +29,7 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.api.View;
+import org.baton.api.ZoneStatus;
 import org.baton.core.assembly.ManagedMember;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.block.Compressors;

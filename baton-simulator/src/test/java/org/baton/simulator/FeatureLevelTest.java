@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.listArchiving;
@@ -14,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.baton.core.platform.Release;
 import org.baton.core.state.Features;
@@ -92,7 +92,8 @@ final class FeatureLevelTest {
   @Test
   void releaseThatSkipsALevelIsRefused() {
     Scripts.assertPasses(
-        1, OLD_GROUP,
+        1,
+        OLD_GROUP,
         cluster -> {
           cluster.installRelease(3, new Release("later", NEXT_LEVEL, NEXT_LEVEL + 1));
           cluster.expectFailures("first upgrade the group to an earlier release");
@@ -107,7 +108,8 @@ final class FeatureLevelTest {
   @ValueSource(ints = {0, 195, 200, 202, 204, 206, 210, 220, 240, 300})
   void oldJoinerIsEitherRefusedOrPreventsTheLevel(int delayMillis) {
     Scripts.assertPasses(
-        1, OLD_GROUP,
+        1,
+        OLD_GROUP,
         cluster -> {
           replaceAllMembers(cluster);
           cluster.expectFailures(REFUSAL);

@@ -67,7 +67,8 @@ final class ZoneTest {
   @Test
   void groupWithoutZonesHasNoWarning() {
     runScript(
-        createSettings(3, 0), cluster -> assertThat(getZoneStatus(cluster)).isEqualTo(ZoneStatus.NONE));
+        createSettings(3, 0),
+        cluster -> assertThat(getZoneStatus(cluster)).isEqualTo(ZoneStatus.NONE));
   }
 
   @ParameterizedTest
@@ -83,7 +84,8 @@ final class ZoneTest {
           // The zone is still in the view, and its archives are not replaced yet.
           cluster.runFor(Duration.ofMillis(900));
           for (int index = 0; index < others.size(); index++) {
-            assertThat(others.get(index).getAcceptedSequence()).isGreaterThanOrEqualTo(sequences.get(index));
+            assertThat(others.get(index).getAcceptedSequence())
+                .isGreaterThanOrEqualTo(sequences.get(index));
           }
           assertThat(others.getFirst().getStatus().view().members()).hasSize(9);
 
@@ -116,7 +118,9 @@ final class ZoneTest {
         createSettings(hostCount, 3).withArchive(new ClusterSettings.Archive(archiveSize, 1 << 20)),
         cluster -> {
           String warning = getZoneStatus(cluster).warnings().getFirst();
-          int zoneIndex = Integer.parseInt(warning.replaceFirst("a restart from disk needs zone zone(\\d).*", "$1"));
+          int zoneIndex =
+              Integer.parseInt(
+                  warning.replaceFirst("a restart from disk needs zone zone(\\d).*", "$1"));
           List<SimulatedMember> zone = listMembersOf(cluster, zoneIndex);
           List<SimulatedMember> others = listOthers(cluster, zone);
           losePower(cluster, cluster.listRunning());
@@ -151,7 +155,10 @@ final class ZoneTest {
   }
 
   private static List<Integer> countArchives(Cluster cluster) {
-    return getZoneStatus(cluster).zones().stream().map(it -> it.archiveMembers().size()).sorted().toList();
+    return getZoneStatus(cluster).zones().stream()
+        .map(it -> it.archiveMembers().size())
+        .sorted()
+        .toList();
   }
 
   private static List<SimulatedMember> listMembersOf(Cluster cluster, int zoneIndex) {

@@ -42,7 +42,8 @@ class SendCommandTest implements Application {
               report.status(),
               report.diagnostics(),
               report.upgrade(),
-              report.settings(), report.zones()));
+              report.settings(),
+              report.zones()));
 
       assertThat(output.toString()).contains("accepted: message 1 of " + self);
     }

@@ -1,7 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.state.Zones;
-import org.baton.api.ZoneStatus;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.baton.api.Member;
 import org.baton.api.Refusal;
+import org.baton.api.ZoneStatus;
 import org.baton.core.latency.LatencyHistogram;
 import org.baton.core.latency.Stage;
 import org.baton.core.member.diagnostics.Diagnostics;

@@ -1,7 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.state.Zones;
-import org.baton.api.ZoneStatus;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +25,7 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.api.View;
+import org.baton.api.ZoneStatus;
 import org.baton.core.latency.LatencyHistogram;
 import org.baton.core.latency.MessageTracer;
 import org.baton.core.latency.Stage;
@@ -47,6 +46,7 @@ import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Removal;
 import org.baton.core.state.Setting;
+import org.baton.core.state.Zones;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 
@@ -302,7 +302,11 @@ public final class StackMember implements ManagedMember {
 
   @Override
   public ZoneStatus getZoneStatus() {
-    return driver.getStatusPublisher().findExecutedState().map(Zones::describeZones).orElse(ZoneStatus.NONE);
+    return driver
+        .getStatusPublisher()
+        .findExecutedState()
+        .map(Zones::describeZones)
+        .orElse(ZoneStatus.NONE);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.baton.core.state;
 
-import org.baton.spi.codec.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -126,12 +126,11 @@ final class MembershipRules {
   }
 
   private static Membership replaceNode(Membership current, Node node) {
-    List<Node> nodes = current.nodes().stream().map(it -> it.id() == node.id() ? node : it).toList();
+    List<Node> nodes =
+        current.nodes().stream().map(it -> it.id() == node.id() ? node : it).toList();
     Roles roles = current.getNodeRoles();
     return assignRoles(
-        copyWith(current, current.roles(), nodes),
-        roles.coordinators(),
-        listIds(roles.demoted()));
+        copyWith(current, current.roles(), nodes), roles.coordinators(), listIds(roles.demoted()));
   }
 
   /** Keeps the {@code preferred} nodes as coordinators, as far as hosts and zones allow. */
@@ -158,7 +157,10 @@ final class MembershipRules {
     }
     Roles roles =
         new Roles(
-            new Zones(current).spreadMembers(candidates.stream().map(delegates::get).toList()).stream().limit(Membership.COORDINATOR_COUNT).toList(),
+            new Zones(current)
+                .spreadMembers(candidates.stream().map(delegates::get).toList()).stream()
+                    .limit(Membership.COORDINATOR_COUNT)
+                    .toList(),
             current.listMembers().stream()
                 .filter(member -> demotedMemberIds.contains(member.id()))
                 .toList());

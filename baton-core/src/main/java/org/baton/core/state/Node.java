@@ -1,12 +1,12 @@
 package org.baton.core.state;
 
-import org.baton.spi.codec.Since;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.spi.Roster;
+import org.baton.spi.codec.Since;
 
 /**
  * The members that share one host's memory, and take part in the protocol as one.
@@ -36,7 +36,8 @@ public record Node(
         false,
         List.of(),
         List.of(learner.id()),
-        OverlayPositions.UNASSIGNED, "");
+        OverlayPositions.UNASSIGNED,
+        "");
   }
 
   /** Returns the node as a member of a {@link Roster}. */
@@ -73,7 +74,8 @@ public record Node(
   }
 
   Node addLearner(long memberId) {
-    return new Node(id, delegate, term, voting, voterIds, append(learnerIds, memberId), position, zone);
+    return new Node(
+        id, delegate, term, voting, voterIds, append(learnerIds, memberId), position, zone);
   }
 
   Node promoteLearner(long memberId) {
@@ -84,7 +86,8 @@ public record Node(
         true,
         append(voterIds, memberId),
         exclude(learnerIds, memberId),
-        position, zone);
+        position,
+        zone);
   }
 
   Node removeMember(long memberId) {
@@ -95,7 +98,8 @@ public record Node(
         voting,
         exclude(voterIds, memberId),
         exclude(learnerIds, memberId),
-        position, zone);
+        position,
+        zone);
   }
 
   Node withPosition(int newPosition) {

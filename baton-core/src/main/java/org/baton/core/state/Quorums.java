@@ -1,10 +1,10 @@
 package org.baton.core.state;
 
-import org.baton.api.Peer;
-import java.util.stream.Collectors;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Arrays;
+import java.util.stream.Collectors;
+import org.baton.api.Peer;
 
 /** The definition of a majority: more than half, so that any two majorities intersect. */
 public final class Quorums {

@@ -2,7 +2,6 @@ package org.baton.core.state;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 
@@ -60,7 +59,10 @@ public sealed interface Setting {
       }
       List<Peer> others =
           voters.stream()
-              .filter(it -> !it.host().equals(host) && !state.settings().drainedHosts().contains(it.host()))
+              .filter(
+                  it ->
+                      !it.host().equals(host)
+                          && !state.settings().drainedHosts().contains(it.host()))
               .toList();
       Zones zones = new Zones(state.membership());
       int requiredCount =

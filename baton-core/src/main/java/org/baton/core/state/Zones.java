@@ -94,7 +94,9 @@ public final class Zones {
     List<Peer> spread = spreadMembers(members);
     return IntStream.rangeClosed(minSize, maxSize)
         .boxed()
-        .max(comparing((Integer size) -> rateArchives(spread.subList(0, size))).thenComparing(it -> it))
+        .max(
+            comparing((Integer size) -> rateArchives(spread.subList(0, size)))
+                .thenComparing(it -> it))
         .orElseThrow();
   }
 
@@ -124,7 +126,8 @@ public final class Zones {
             ? Tolerance.RESTARTS
             : rateArchives(zone.archiveMembers().size(), archiveMembers.size());
     if (Quorums.intersectsEveryMajority(zone.members().size(), voters.size())) {
-      return Optional.of("the loss of %s, with %s, stops the group".formatted(subject, memberShare));
+      return Optional.of(
+          "the loss of %s, with %s, stops the group".formatted(subject, memberShare));
     }
     if (archiveTolerance == Tolerance.NONE) {
       return Optional.of(

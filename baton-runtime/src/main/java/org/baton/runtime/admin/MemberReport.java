@@ -1,16 +1,16 @@
 package org.baton.runtime.admin;
 
-import org.baton.api.ZoneStatus;
-import org.baton.spi.codec.Since;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Baton;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
+import org.baton.api.ZoneStatus;
 import org.baton.core.assembly.ManagedMember;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.state.GroupSettings;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.UpgradeStatus;
+import org.baton.spi.codec.Since;
 
 /**
  * The group as {@code member} knows it.
@@ -38,9 +38,7 @@ public record MemberReport(
                     member.getStatus(),
                     it,
                     member.getUpgradeStatus(),
-                    member
-                        .findDurableState()
-                        .map(GroupState::settings)
-                        .orElse(GroupSettings.NONE), member.getZoneStatus()));
+                    member.findDurableState().map(GroupState::settings).orElse(GroupSettings.NONE),
+                    member.getZoneStatus()));
   }
 }

@@ -1,6 +1,5 @@
 package org.baton.simulator.cluster;
 
-import org.baton.core.platform.Release;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import org.baton.api.Compression;
 import org.baton.api.MemberConfig;
 import org.baton.api.ModuleSpec;
+import org.baton.core.platform.Release;
 import org.baton.simulator.platform.SimulatedNetwork;
 
 /**
@@ -54,7 +54,9 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        Optional.empty(), 0, Release.CURRENT);
+        Optional.empty(),
+        0,
+        Release.CURRENT);
   }
 
   /** One member per host, with the default modules. */
@@ -70,7 +72,9 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        archive, zoneCount, release);
+        archive,
+        zoneCount,
+        release);
   }
 
   public ClusterSettings withHostCount(int newHostCount) {
@@ -81,7 +85,9 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        archive, zoneCount, release);
+        archive,
+        zoneCount,
+        release);
   }
 
   public ClusterSettings withBuffers(int newSendBufferBytes, long newRetentionBytes) {
@@ -92,7 +98,9 @@ public record ClusterSettings(
         newSendBufferBytes,
         newRetentionBytes,
         snapshotBytes,
-        archive, zoneCount, release);
+        archive,
+        zoneCount,
+        release);
   }
 
   public ClusterSettings withSnapshotBytes(int newSnapshotBytes) {
@@ -103,7 +111,9 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         newSnapshotBytes,
-        archive, zoneCount, release);
+        archive,
+        zoneCount,
+        release);
   }
 
   public ClusterSettings withArchive(Archive newArchive) {
@@ -114,15 +124,35 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        Optional.of(newArchive), zoneCount, release);
+        Optional.of(newArchive),
+        zoneCount,
+        release);
   }
 
   public ClusterSettings withZoneCount(int newZoneCount) {
-    return new ClusterSettings(memberCount, hostCount, modules, sendBufferBytes, retentionBytes, snapshotBytes, archive, newZoneCount, release);
+    return new ClusterSettings(
+        memberCount,
+        hostCount,
+        modules,
+        sendBufferBytes,
+        retentionBytes,
+        snapshotBytes,
+        archive,
+        newZoneCount,
+        release);
   }
 
   public ClusterSettings withRelease(Release newRelease) {
-    return new ClusterSettings(memberCount, hostCount, modules, sendBufferBytes, retentionBytes, snapshotBytes, archive, zoneCount, newRelease);
+    return new ClusterSettings(
+        memberCount,
+        hostCount,
+        modules,
+        sendBufferBytes,
+        retentionBytes,
+        snapshotBytes,
+        archive,
+        zoneCount,
+        newRelease);
   }
 
   MemberConfig createConfig(int nodeIndex, List<String> seeds) {

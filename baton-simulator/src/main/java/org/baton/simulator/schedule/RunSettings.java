@@ -100,10 +100,12 @@ public record RunSettings(
   public RunSettings withArchive(long seed) {
     SeededRandom random = new SeededRandom(seed);
     return withCluster(
-        cluster.withArchive(
-            new ClusterSettings.Archive(
-                random.choose(List.of(1, 2, 3, 3, 3, 4, 5, 7, 7)),
-                (long) random.nextLogUniform(1 << 10, 1 << 20))).withZoneCount(random.choose(List.of(0, 0, 0, 2, 3))));
+        cluster
+            .withArchive(
+                new ClusterSettings.Archive(
+                    random.choose(List.of(1, 2, 3, 3, 3, 4, 5, 7, 7)),
+                    (long) random.nextLogUniform(1 << 10, 1 << 20)))
+            .withZoneCount(random.choose(List.of(0, 0, 0, 2, 3))));
   }
 
   /** Spreads the initial members over as few hosts as have {@code count} members at most. */

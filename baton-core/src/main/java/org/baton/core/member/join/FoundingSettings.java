@@ -1,9 +1,9 @@
 package org.baton.core.member.join;
 
-import org.baton.api.ModuleKind;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.MemberConfig;
+import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.core.state.GroupState;
 
@@ -13,7 +13,8 @@ import org.baton.core.state.GroupState;
  */
 public record FoundingSettings(int archiveMembers, List<ModuleSpec> modules) {
   /** Another name of the default multicast module, which stored groups have. */
-  private static final ModuleSpec DEFAULT_ALIAS = ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "host-shared");
+  private static final ModuleSpec DEFAULT_ALIAS =
+      ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "host-shared");
 
   public static FoundingSettings readFrom(MemberConfig config) {
     return new FoundingSettings(

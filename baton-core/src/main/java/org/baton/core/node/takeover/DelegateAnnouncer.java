@@ -51,7 +51,8 @@ public final class DelegateAnnouncer implements ProtocolModule, Group.Events {
   private List<Peer> sharedNodes = List.of();
   private int searchCount;
 
-  public DelegateAnnouncer(ModuleContext context, DelegateAddress self, String zone, NodeNetwork network) {
+  public DelegateAnnouncer(
+      ModuleContext context, DelegateAddress self, String zone, NodeNetwork network) {
     this.self = self;
     this.zone = zone;
     this.zoneTimer = new Timer(context, this::announceZone);

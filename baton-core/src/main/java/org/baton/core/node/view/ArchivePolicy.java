@@ -1,6 +1,5 @@
 package org.baton.core.node.view;
 
-import org.baton.core.state.Zones;
 import static org.baton.core.state.DurableView.hasMajority;
 
 import java.util.ArrayList;
@@ -29,6 +28,7 @@ import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
 import org.baton.core.state.Quorums;
+import org.baton.core.state.Zones;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 
@@ -59,8 +59,8 @@ final class ArchivePolicy {
 
   /**
    * Returns the ids of the members that should archive after {@code change}, in ascending order.
-   * The choice is stable, and spreads over hosts and zones. A failed member without a replacement keeps its
-   * position, because a smaller set would deliver messages with fewer copies.
+   * The choice is stable, and spreads over hosts and zones. A failed member without a replacement
+   * keeps its position, because a smaller set would deliver messages with fewer copies.
    */
   List<Long> selectNominees(
       Command.ChangeView change, Durability durability, Membership membership) {
@@ -127,7 +127,8 @@ final class ArchivePolicy {
     ranking.addAll(lastResorts);
     members.stream().filter(durability.getArchiveMembers()::contains).forEach(ranking::add);
     ranking.addAll(members);
-    List<Peer> undrained = members.stream().filter(it -> !drainedHosts.contains(it.host())).toList();
+    List<Peer> undrained =
+        members.stream().filter(it -> !drainedHosts.contains(it.host())).toList();
     int size = durability.getArchiveSize(undrained, zones);
     return ranking.stream().limit(size).map(Peer::id).sorted().toList();
   }
