@@ -29,6 +29,7 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.api.View;
+import org.baton.api.ZoneStatus;
 import org.baton.core.assembly.ManagedMember;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.block.Compressors;
@@ -275,6 +276,11 @@ final class RuntimeMember implements ManagedMember {
   @Override
   public long getRefusalCount(Refusal reason) {
     return member.getRefusalCount(reason);
+  }
+
+  @Override
+  public ZoneStatus getZoneStatus() {
+    return member.getZoneStatus();
   }
 
   @Override

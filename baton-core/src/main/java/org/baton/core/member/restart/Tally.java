@@ -1,11 +1,9 @@
 package org.baton.core.member.restart;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.state.Quorums;
@@ -38,24 +36,22 @@ record Tally(List<Peer> intact, List<Peer> faulty, List<Peer> silent) {
     return tally;
   }
 
-  /** Tells whether every majority has an answering voter outside any one host. */
   boolean hasHostMargin() {
-    List<Peer> tolerated = listLargestHost(faulty);
+    List<Peer> tolerated = Quorums.listLargestHost(faulty);
     int absentCount = silent.size() + faulty.size() - tolerated.size();
     List<Peer> answering = Stream.concat(intact.stream(), tolerated.stream()).toList();
-    return absentCount + listLargestHost(answering).size() < getMajority();
+    return Quorums.hasHostMargin(absentCount, answering);
   }
 
   /** Tells whether all have answered, and the faulty ones are on one host and no majority. */
   boolean isComplete() {
     return silent.isEmpty()
-        && listLargestHost(faulty).size() == faulty.size()
+        && Quorums.listLargestHost(faulty).size() == faulty.size()
         && faulty.size() < getMajority();
   }
 
-  /** Tells whether all archives are intact, or every majority has one without the one fault. */
   boolean hasArchiveMargin() {
-    return listMissing().isEmpty() || silent.size() + Math.max(faulty.size(), 1) < getMajority();
+    return Quorums.hasArchiveMargin(silent.size(), faulty.size(), countMembers());
   }
 
   /** Tells whether the intact directories would be no majority even with all silent ones. */
@@ -68,12 +64,10 @@ record Tally(List<Peer> intact, List<Peer> faulty, List<Peer> silent) {
   }
 
   private int getMajority() {
-    return Quorums.getMajoritySize(intact.size() + faulty.size() + silent.size());
+    return Quorums.getMajoritySize(countMembers());
   }
 
-  private static List<Peer> listLargestHost(List<Peer> members) {
-    return members.stream().collect(Collectors.groupingBy(Peer::host)).values().stream()
-        .max(Comparator.comparingInt(List::size))
-        .orElse(List.of());
+  private int countMembers() {
+    return intact.size() + faulty.size() + silent.size();
   }
 }

@@ -28,6 +28,7 @@ import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
 import org.baton.core.state.Quorums;
+import org.baton.core.state.Zones;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 
@@ -58,8 +59,8 @@ final class ArchivePolicy {
 
   /**
    * Returns the ids of the members that should archive after {@code change}, in ascending order.
-   * The choice is stable, and spreads over hosts. A failed member without a replacement keeps its
-   * position, because a smaller set would deliver messages with fewer copies.
+   * The choice is stable, and spreads over hosts and zones. A failed member without a replacement
+   * keeps its position, because a smaller set would deliver messages with fewer copies.
    */
   List<Long> selectNominees(
       Command.ChangeView change, Durability durability, Membership membership) {
@@ -121,16 +122,14 @@ final class ArchivePolicy {
             .filter(isLastResort.or(it -> drainedHosts.contains(it.host())))
             .toList();
     lastResorts.forEach(candidates::remove);
-    Set<String> hosts = new HashSet<>();
-    Set<Peer> ranking = new LinkedHashSet<>();
-    candidates.stream().filter(candidate -> hosts.add(candidate.host())).forEach(ranking::add);
-    ranking.addAll(candidates);
+    Zones zones = new Zones(membership);
+    Set<Peer> ranking = new LinkedHashSet<>(zones.spreadMembers(candidates));
     ranking.addAll(lastResorts);
     members.stream().filter(durability.getArchiveMembers()::contains).forEach(ranking::add);
     ranking.addAll(members);
-    members.forEach(member -> hosts.add(member.host()));
-    drainedHosts.forEach(hosts::remove);
-    int size = durability.getArchiveSize(hosts.size());
+    List<Peer> undrained =
+        members.stream().filter(it -> !drainedHosts.contains(it.host())).toList();
+    int size = durability.getArchiveSize(undrained, zones);
     return ranking.stream().limit(size).map(Peer::id).sorted().toList();
   }
 
