@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.baton.api.Compression;
 import org.baton.core.block.Block;
 import org.baton.core.platform.Release;
@@ -31,6 +32,12 @@ class SchemaTest {
   /** Two releases share no memory, so the records of these classes belong to no level. */
   private static final Set<String> SHARED_MEMORY_USERS =
       Set.of("CachedSlots", "ReportCodec", "RingMessages", "StreamEncoder", "TakeoverLog");
+
+  /** Level 1 has recorded these types, which only the members of one node exchanged. */
+  private static final Pattern NODE_INTERNAL_TYPES =
+      Pattern.compile(
+          "(?m)^(HistoryProxy.Reply|HistoryRequest.ProxiedEntries|NodeCache.Range|SharedEntry) .*\\n"
+              + "|HistoryRequest.ProxiedEntries, ");
 
   private static final List<CodecUse> USES = new ArrayList<>();
 
@@ -78,9 +85,10 @@ class SchemaTest {
           fillSchema(new Schema(release.maxLevel()), uses).toText());
     }
     for (int level : RecordedLevels.listReleased(release.minLevel(), release.maxLevel())) {
+      String released = Files.readString(RecordedLevels.getFile(level, LEVEL_FILE));
       assertThat(
               fillSchema(new Schema(level), uses)
-                  .listChangedLines(Files.readString(RecordedLevels.getFile(level, LEVEL_FILE))))
+                  .listChangedLines(NODE_INTERNAL_TYPES.matcher(released).replaceAll("")))
           .as("the changes to level %d; a new part needs @Since, see docs/upgrading.md", level)
           .isEmpty();
     }
