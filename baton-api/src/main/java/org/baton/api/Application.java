@@ -1,5 +1,7 @@
 package org.baton.api;
 
+import java.util.Optional;
+import java.time.Duration;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -20,6 +22,25 @@ public interface Application {
   default void onRoles(Roles roles) {}
 
   /**
+   * Reports the group time, also in an idle group. Like a view, a tick has one position in the
+   * group's order, and a replay repeats it, so it may change the replicated state. It has no index.
+   * Its timestamp exceeds that of the previous tick. See {@link Message#timestampMicros}.
+   */
+  default void onTick(long timestampMicros) {}
+
+  /**
+   * Returns the interval of the ticks that this application needs, from 100 ms to one hour. By
+   * default that is one second if it overrides {@link #onTick}. The group ticks at the shortest
+   * interval of its members, and not at all if none needs ticks. Called once, before the member
+   * starts.
+   */
+  default Optional<Duration> getTickInterval() {
+    return isOverridden("onTick", long.class)
+        ? Optional.of(Duration.ofSeconds(1))
+        : Optional.empty();
+  }
+
+  /**
    * Reports a restart from disk, after {@link Restart#recoveredIndex} and before the first view of
    * the new generation. Like a view, it has one position in the group's order: a member whose
    * snapshot was taken later does not receive it, and a replay of the archive repeats it.
@@ -32,11 +53,7 @@ public interface Application {
    * answer can neither join nor restart it. The answer must not change.
    */
   default boolean hasState() {
-    try {
-      return !getClass().getMethod("takeSnapshot").getDeclaringClass().equals(Application.class);
-    } catch (NoSuchMethodException e) {
-      throw new LinkageError("Application.takeSnapshot is missing", e);
-    }
+    return isOverridden("takeSnapshot");
   }
 
   /**
@@ -73,4 +90,12 @@ public interface Application {
 
   /** The last callback. See {@link Termination#shouldRejoin}. */
   default void onTerminated(Termination termination) {}
+
+  private boolean isOverridden(String methodName, Class<?>... parameterTypes) {
+    try {
+      return getClass().getMethod(methodName, parameterTypes).getDeclaringClass() != Application.class;
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError("Application." + methodName + " is missing", e);
+    }
+  }
 }

@@ -7,6 +7,15 @@ public interface Message {
   /** The index in the group's sequence, counted from 1 and equal on every member. */
   long index();
 
+  /**
+   * The group time at which the message was ordered, in microseconds since 1970 (UTC). It is equal
+   * on every member and in every replay, and never less than that of an earlier message or tick. It
+   * is 0 for a message that was ordered at feature level 1, before {@code baton upgrade finalize}.
+   */
+  default long timestampMicros() {
+    return 0;
+  }
+
   Peer sender();
 
   /** The sender's own sequence number, counted from 1. */

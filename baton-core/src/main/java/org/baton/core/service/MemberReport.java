@@ -1,5 +1,6 @@
 package org.baton.core.service;
 
+import org.baton.spi.codec.Since;
 import java.util.Optional;
 
 /**
@@ -38,6 +39,7 @@ public record MemberReport(
    * @param isDrained the group is shutting down, all of the member's sends are accepted, and it
    *     needs no archive to deliver its backlog
    * @param hasLostGap for a second, every source has answered that it lacks the next message
+ * @param tickIntervalNanos the interval of the ticks that the application needs, or 0
    */
   public record Details(
       boolean modulesLoaded,
@@ -47,9 +49,9 @@ public record MemberReport(
       long settledEpoch,
       long entryEpoch,
       boolean isDrained,
-      boolean hasLostGap) {
+      boolean hasLostGap, @Since(2) long tickIntervalNanos) {
     public static final Details INITIAL =
-        new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0, false, false);
+        new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0, false, false, 0);
   }
 
   public boolean hasDroppedSlots() {

@@ -1,5 +1,6 @@
 package org.baton.core.slot;
 
+import org.baton.spi.codec.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import org.baton.spi.service.Round;
  * @param viewId the epoch in which the voters last changed, or 0 in a provisional generation
  * @param viewIndex the index of the last message before that epoch
  * @param restartNotice present from a restart up to the epoch that announces the first view
+ * @param timeMicros the group time after that last slot
  */
 public record EpochStart(
     long slotIndex,
@@ -33,7 +35,7 @@ public record EpochStart(
     Map<Long, Long> senderSequences,
     long viewId,
     long viewIndex,
-    Optional<RestartNotice> restartNotice) {
+    Optional<RestartNotice> restartNotice, @Since(2) long timeMicros) {
   /**
    * What the application learns just before the first view after a restart. A provisional
    * generation makes no callback, because the next restart may discard it.
@@ -71,7 +73,7 @@ public record EpochStart(
         senderSequences,
         viewId,
         viewIndex,
-        Optional.empty());
+        Optional.empty(), 0);
   }
 
   public static EpochStart found(Peer founder, List<ModuleSpec> modules) {
@@ -83,11 +85,11 @@ public record EpochStart(
   }
 
   /** Starts a provisional generation, which has no view yet. */
-  public static EpochStart startGeneration(GroupState state, Optional<RestartNotice> notice) {
+  public static EpochStart startGeneration(GroupState state, Optional<RestartNotice> notice, long timeMicros) {
     long recoveredIndex = notice.map(it -> it.restart().recoveredIndex()).orElse(0L);
     Round round = Round.firstOf(state.getEpoch() - 1);
     return new EpochStart(
-        0, round, recoveredIndex, state, Map.of(), Map.of(), 0, recoveredIndex, notice);
+        0, round, recoveredIndex, state, Map.of(), Map.of(), 0, recoveredIndex, notice, timeMicros);
   }
 
   public View getView() {

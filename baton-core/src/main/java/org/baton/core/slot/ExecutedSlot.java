@@ -35,6 +35,7 @@ public final class ExecutedSlot {
   private final long slotIndex;
   private final long firstIndex;
   private final long lastIndex;
+private final long timeMicros;
   private final List<SlotEvent> eventsBefore;
   private final List<Command> commands;
   private final List<SlotEvent> eventsAfter;
@@ -48,15 +49,14 @@ public final class ExecutedSlot {
   public ExecutedSlot(
       long slotIndex,
       long firstIndex,
-      long lastIndex,
-      List<SlotEvent> eventsBefore,
+      long lastIndex, long timeMicros, List<SlotEvent> eventsBefore,
       List<DeliveredRun> runs,
       List<Command> commands,
       List<SlotEvent> eventsAfter,
       boolean archivesState) {
     this.slotIndex = slotIndex;
     this.firstIndex = firstIndex;
-    this.lastIndex = lastIndex;
+    this.lastIndex = lastIndex;this.timeMicros = timeMicros;
     this.eventsBefore = eventsBefore;
     this.runs = runs;
     this.commands = commands;
@@ -64,10 +64,10 @@ public final class ExecutedSlot {
     this.archivesState = archivesState;
   }
 
-  /** Returns a slot without messages, events or commands. */
+  /** Returns a slot without messages, events, commands or a time. */
   public static ExecutedSlot createEmpty(long slotIndex, long lastIndex) {
     return new ExecutedSlot(
-        slotIndex, lastIndex + 1, lastIndex, List.of(), List.of(), List.of(), List.of(), false);
+        slotIndex, lastIndex + 1, lastIndex, 0, List.of(), List.of(), List.of(), List.of(), false);
   }
 
   public long getSlotIndex() {
@@ -79,7 +79,10 @@ public final class ExecutedSlot {
     return lastIndex;
   }
 
-  public long getMessageCount() {
+  /** Returns the group time after this slot, which is the timestamp of its messages. */
+public long getTimeMicros() { return timeMicros; }
+
+public long getMessageCount() {
     return lastIndex - firstIndex + 1;
   }
 
@@ -189,9 +192,9 @@ public final class ExecutedSlot {
   public void deliverTo(Application application, BlockReader reader) {
     eventsBefore.forEach(event -> event.deliverTo(application));
     if (packedRuns == null) {
-      deliverRuns(getRuns(), firstIndex, lastIndex, application, reader);
+      deliverRuns(getRuns(), firstIndex, lastIndex, timeMicros, application, reader);
     } else {
-      packedRuns.deliverTo(new MessageCursor(firstIndex, lastIndex, application, reader));
+      packedRuns.deliverTo(new MessageCursor(firstIndex, lastIndex, timeMicros, application, reader));
     }
     eventsAfter.forEach(event -> event.deliverTo(application));
   }
@@ -199,10 +202,9 @@ public final class ExecutedSlot {
   public static void deliverRuns(
       List<DeliveredRun> runs,
       long firstIndex,
-      long lastIndex,
-      Application application,
+      long lastIndex, long timeMicros, Application application,
       BlockReader reader) {
-    var cursor = new MessageCursor(firstIndex, lastIndex, application, reader);
+    var cursor = new MessageCursor(firstIndex, lastIndex, timeMicros, application, reader);
     for (DeliveredRun run : runs) {
       ByteBuffer messages = reader.readRun(run.block(), run.runIndex());
       int messageCount = run.block().getMessageCount(run.runIndex());

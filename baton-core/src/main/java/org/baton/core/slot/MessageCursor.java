@@ -13,6 +13,7 @@ final class MessageCursor implements Message {
   private static final Peer NO_SENDER = new Peer(0, "", "", "");
 
   private final long lastIndex;
+private final long timeMicros;
   private final Application application;
   private final BlockReader reader;
   private long index;
@@ -20,8 +21,8 @@ final class MessageCursor implements Message {
   private Peer sender = NO_SENDER;
   private ByteBuffer payload = NO_PAYLOAD;
 
-  MessageCursor(long firstIndex, long lastIndex, Application application, BlockReader reader) {
-    this.lastIndex = lastIndex;
+  MessageCursor(long firstIndex, long lastIndex, long timeMicros, Application application, BlockReader reader) {
+    this.lastIndex = lastIndex;this.timeMicros = timeMicros;
     this.application = application;
     this.reader = reader;
     index = firstIndex;
@@ -49,8 +50,9 @@ final class MessageCursor implements Message {
     return index;
   }
 
-  @Override
-  public Peer sender() {
+  @Override public long timestampMicros() { return timeMicros; }
+
+@Override public Peer sender() {
     return sender;
   }
 

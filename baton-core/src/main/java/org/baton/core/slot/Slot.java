@@ -1,5 +1,6 @@
 package org.baton.core.slot;
 
+import org.baton.spi.codec.Since;
 import java.util.List;
 import org.baton.core.state.Command;
 import org.baton.spi.service.Cut;
@@ -10,6 +11,7 @@ import org.baton.spi.service.Round;
  *
  * @param previousRound the round of the slot before this one
  * @param stateHash that of the proposer after {@link #getStateSlot}. See {@link StateHashes}
+ * @param timeMicros the group time that the proposer has read, or 0
  */
 public record Slot(
     Round round,
@@ -18,14 +20,15 @@ public record Slot(
     long proposerId,
     RunSequence runs,
     List<Command> commands,
-    long stateAge,
-    int stateHash) {
+    long stateAge, int stateHash, @Since(2) long timeMicros) {
   /** Returns the last slot that the proposer had executed. */
   public long getStateSlot() {
     return index - stateAge;
   }
 
-  public Cut getCut() {
+  public boolean hasTick() { return commands.contains(new Command.Tick()); }
+
+public Cut getCut() {
     return runs.cut();
   }
 

@@ -1,5 +1,6 @@
 package org.baton.core.slot;
 
+import org.baton.spi.codec.Since;
 import org.baton.api.Application;
 import org.baton.api.Restart;
 import org.baton.api.Roles;
@@ -16,12 +17,15 @@ public sealed interface SlotEvent {
 
   record RestartEvent(Restart restart) implements SlotEvent {}
 
+@Since(2) record TickEvent(long timeMicros) implements SlotEvent {}
+
   default void deliverTo(Application application) {
     switch (this) {
       case ViewEvent(View view) -> application.onView(view);
       case SwapEvent(SwapRecord swap) -> application.onSwap(swap);
       case RolesEvent(Roles roles) -> application.onRoles(roles);
       case RestartEvent(Restart restart) -> application.onRestart(restart);
+case TickEvent(long timeMicros) -> application.onTick(timeMicros);
     }
   }
 }

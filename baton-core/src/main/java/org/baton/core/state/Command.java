@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import org.baton.spi.codec.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import org.baton.api.ModuleKind;
  * See journal/decisions/separate-machines.md.
  */
 public sealed interface Command {
+
   /**
    * Tells whether only one of this command and {@code other} need be in a slot. A repeated command
    * may differ from its predecessor, and list hundreds of members.
@@ -231,7 +233,10 @@ public sealed interface Command {
     }
   }
 
-  /** A member has taken over its node. This only informs applications and later joiners. */
+  /** Reports the time of its slot to the applications, and changes nothing. */
+@Since(2) record Tick() implements Command {}
+
+/** A member has taken over its node. This only informs applications and later joiners. */
   record RecordDelegate(long nodeId, long term, long memberId) implements Command {}
 
   /**

@@ -147,6 +147,11 @@ public record GroupState(
     return isProvisional() || lacksSecondCopy();
   }
 
+  /** Tells whether a {@link Command.Tick} would reach the applications. */
+  public boolean deliversTicks() {
+    return getLevel() >= 2 && !lacksSecondCopy() && findRefusal().isEmpty();
+  }
+
   /** See {@link Durability}. */
   public boolean isProvisional() {
     return durability.isPresent() && !durability.get().established();

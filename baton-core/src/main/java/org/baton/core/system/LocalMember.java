@@ -1,5 +1,6 @@
 package org.baton.core.system;
 
+import org.baton.core.timing.GroupClock;
 import org.baton.api.Application;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
@@ -25,8 +26,7 @@ public record LocalMember(
     Platform platform,
     Counters counters,
     TurnBudget turnBudget,
-    BatchInterval batchInterval,
-    MessageTracer tracer) {
+    BatchInterval batchInterval, GroupClock groupClock, MessageTracer tracer) {
   public LocalMember(
       Peer self, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
     this(
@@ -37,13 +37,13 @@ public record LocalMember(
         platform,
         counters,
         new TurnBudget(platform::nanoTime),
-        new BatchInterval(),
+        new BatchInterval(), new GroupClock(platform::nanoTime, platform::getEpochMicros),
         new MessageTracer(self.id(), platform::nanoTime, platform::getEpochMicros));
   }
 
   public LocalMember withSelf(Peer newSelf) {
     return new LocalMember(
-        newSelf, member, config, hasState, platform, counters, turnBudget, batchInterval, tracer);
+        newSelf, member, config, hasState, platform, counters, turnBudget, batchInterval, groupClock, tracer);
   }
 
   /** Runs on the delivery thread. */

@@ -10,8 +10,7 @@ public final class EventSlots {
   public static ExecutedSlot createSlot(long slotIndex, List<SlotEvent> events) {
     return new ExecutedSlot(
         slotIndex,
-        10 * slotIndex + 1,
-        10 * slotIndex,
+        10 * slotIndex + 1, 10 * slotIndex, 0,
         events,
         List.of(),
         List.of(),

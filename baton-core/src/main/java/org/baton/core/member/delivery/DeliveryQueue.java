@@ -1,5 +1,6 @@
 package org.baton.core.member.delivery;
 
+import org.baton.core.timing.TickInterval;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -58,7 +59,8 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   private final Peer self;
   private final Application application;
-  private final Executor executor;
+  private final long tickIntervalNanos;
+private final Executor executor;
   private final SnapshotDelay snapshotDelay;
   private final Observer observer;
   private final Application filter = new CallbackFilter();
@@ -95,7 +97,8 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
     this.backlog = new SlotBacklog(self, this::wakeIfIdle);
 
     this.application = application;
-    this.executor = executor;
+    this.tickIntervalNanos = application.getTickInterval().map(TickInterval::toValidNanos).orElse(0L);
+this.executor = executor;
     this.snapshotDelay = snapshotDelay;
     this.observer = observer;
   }
@@ -124,7 +127,10 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
     activityListener = listener;
   }
 
-  public SlotBacklog getBacklog() {
+  /** Returns {@link Application#getTickInterval}, or 0. */
+public long getTickIntervalNanos() { return tickIntervalNanos; }
+
+public SlotBacklog getBacklog() {
     return backlog;
   }
 
@@ -407,8 +413,9 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
       }
     }
 
-    @Override
-    public void onRoles(Roles roles) {
+    @Override public void onTick(long timestampMicros) { if (!dropIfStopped()) { application.onTick(timestampMicros); } }
+
+@Override public void onRoles(Roles roles) {
       if (!dropIfStopped()) {
         application.onRoles(roles);
       }

@@ -53,7 +53,7 @@ public final class MessageTap implements AutoCloseable {
     long lastIndex = slot.getLastIndex();
     if (bufferedBytes < CAPACITY_BYTES) {
       if (!slot.getRuns().isEmpty()) {
-        addBatch(slot.getRuns(), lastIndex);
+        addBatch(slot.getRuns(), lastIndex, slot.getTimeMicros());
       }
     } else {
       skipMessages(batches.getLast().lastIndex(), lastIndex);
@@ -69,8 +69,8 @@ public final class MessageTap implements AutoCloseable {
     }
   }
 
-  private void addBatch(List<DeliveredRun> runs, long lastIndex) {
-    var slot = new ArchivedSlot(List.of(), runs, List.of(), Optional.empty());
+  private void addBatch(List<DeliveredRun> runs, long lastIndex, long timeMicros) {
+    var slot = new ArchivedSlot(List.of(), runs, List.of(), Optional.empty(), timeMicros);
     List<Block> blocks = slot.listBlocks();
     List<byte[]> copies =
         blocks.stream()

@@ -50,6 +50,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
   private WithheldSwaps withheldSwaps = WithheldSwaps.NONE;
 
   private @Nullable GroupState lastState;
+private long timeMicros;
   private Release release = Release.CURRENT;
   private ReplayObserver observer = (_, _, _) -> {};
 
@@ -117,7 +118,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
     List<SwapRecord> swaps =
         Stream.concat(withheldSwaps.events().stream(), inherited.swapEvents().stream()).toList();
     return EpochStart.startGeneration(
-        first, Optional.of(new EpochStart.RestartNotice(restart, swaps)));
+        first, Optional.of(new EpochStart.RestartNotice(restart, swaps)), timeMicros);
   }
 
   private Lineage extendLineage(
@@ -142,7 +143,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
     try (InputStream input = directory.openSnapshot(extent)) {
       SnapshotHeader header = SnapshotHeader.readFrom(input);
       checkLevel(header.state());
-      lastState = header.state();
+      lastState = header.state();timeMicros = header.timeMicros();
       withheldSwaps = header.withheldSwaps();
       senderSequences.putAll(header.senderSequences());
       observer.onReplay(extent.start().lastIndex(), header.state(), List.of());
@@ -164,7 +165,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
       senderSequences.put(
           run.sender().id(), firstSequence + run.block().getMessageCount(run.runIndex()) - 1);
     }
-    lastState = after;
+    lastState = after;timeMicros = slot.timeMicros();
     withheldSwaps = withheldSwaps.applySlot(slot.eventsBefore(), before, after);
   }
 

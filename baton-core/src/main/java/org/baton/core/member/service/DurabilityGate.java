@@ -46,6 +46,7 @@ public final class DurabilityGate {
   private volatile ArchivePosition position;
   private volatile long lastStateSlot;
   private GroupState state;
+private long timeMicros;
   private WithheldSwaps withheldSwaps;
   private ArchivePosition archivedPosition;
   private @Nullable Map<ArchivePosition, ArchivedSlot> earlierEntries;
@@ -62,7 +63,7 @@ public final class DurabilityGate {
     this.self = self;
     this.output = output;
     this.position = new ArchivePosition(start.slotIndex(), start.orderedIndex());
-    this.state = start.state();
+    this.state = start.state();this.timeMicros = start.timeMicros();
     this.withheldSwaps = WithheldSwaps.of(start.restartNotice());
     this.archivedPosition = position;
     this.missingEnd = position;
@@ -73,7 +74,7 @@ public final class DurabilityGate {
     heldEntries.clear();
     heldGap = gap;
     lastStateSlot = gap.position().slotIndex();
-    state = gap.state();
+    state = gap.state();timeMicros = gap.timeMicros();
     withheldSwaps = WithheldSwaps.of(gap.restartNotice());
     missingEnd = new ArchivePosition(gap.archivedSlot(), gap.position().lastIndex());
     archivedPosition = missingEnd;
@@ -103,9 +104,7 @@ public final class DurabilityGate {
       boolean isGenerationFinal = !state.isProvisional();
       position = entry.getPosition();
       withheldSwaps = withheldSwaps.applySlot(entry.slot().getEventsBefore(), state, entry.state());
-      state = entry.state();
-
-      if (isGenerationFinal && entry.slot().archivesState()) {
+      state = entry.state();timeMicros = entry.slot().getTimeMicros(); if (isGenerationFinal && entry.slot().archivesState()) {
         output.onStateFinal(state);
       }
       acceptedSequence = Math.max(acceptedSequence, entry.slot().findLastSequence(self.id()));
@@ -219,6 +218,6 @@ public final class DurabilityGate {
         sequences.replace(run.sender().id(), run.getFirstSequence() - 1);
       }
     }
-    return new SnapshotHeader(state, sequences, withheldSwaps);
+    return new SnapshotHeader(state, sequences, withheldSwaps, timeMicros);
   }
 }

@@ -1,5 +1,6 @@
 package org.baton.core.node.execution;
 
+import org.baton.core.timing.GroupClock;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -68,6 +69,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private final TurnBudget budget;
   private final Timer executionTimer;
   private final StateHashes hashes;
+private final GroupClock groupClock;
   private final DivergenceDetector divergence;
   private final Map<Long, Long> lanePositions = new HashMap<>();
   private final ArrayDeque<ResolvedBlock> resolvedBlocks = new ArrayDeque<>();
@@ -77,13 +79,14 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private long executedSlot;
   private long stableSlot;
   private long settledEpoch;
+private long timeMicros;
   private boolean isMemoryLimited;
 
   /** The state that has removed this node. */
   private @Nullable GroupState finalState;
 
   public DeliveryModule(ModuleContext context, LocalMember local, StateHashes hashes) {
-    this.hashes = hashes;
+    this.hashes = hashes;this.groupClock = local.groupClock();
     this.self = local.self();
     this.members = context.require(NodeMembers.SERVICE);
     this.stream = context.require(NodeStream.SERVICE);
@@ -110,7 +113,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
       executedSlot = start.slotIndex();
       stableSlot = executedSlot;
       executedRound = start.slotRound();
-      restartNotice = start.restartNotice();
+      restartNotice = start.restartNotice();advanceTime(start.timeMicros());
       stream.publish(new StreamRecord.Entered(start));
       enterEpoch(start);
     }
@@ -183,7 +186,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
         new Position(executedRound, executedSlot),
         settledEpoch,
         new HashMap<>(lanePositions),
-        filter.save(voters));
+        filter.save(voters), timeMicros);
   }
 
   /**
@@ -195,7 +198,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
       SavedState saved, SavedExecution execution, Roster roster, List<BlockId> blockIds) {
     executedSlot = execution.position().index();
     executedRound = execution.position().round();
-    settledEpoch = execution.settledEpoch();
+    settledEpoch = execution.settledEpoch();advanceTime(execution.timeMicros());
     resolvedBlocks.clear();
     lanePositions.clear();
     lanePositions.putAll(execution.lanePositions());
@@ -258,21 +261,25 @@ public final class DeliveryModule implements ProtocolModule, Group {
     executedSlot = slot.index();
     executedRound = slot.round();
     isMemoryLimited = slot.runs().isMemoryLimited();
-    long firstIndex = filter.getOrderedIndex() + 1;
+    boolean hasTimeAdvanced = slot.timeMicros() > timeMicros;
+advanceTime(slot.timeMicros());
+long firstIndex = filter.getOrderedIndex() + 1;
     boolean startsEpoch = slot.index() == before.epochStart().slotIndex() + 1;
     List<SlotEvent> eventsBefore = startsEpoch ? establishEpoch(before) : List.of();
     List<ExecutedSlot.DeliveredRun> runs = orderRuns(slot.runs());
     List<SlotEvent> eventsAfter = hasOnlyCredits(slot) ? List.of() : applyCommands(slot, before);
     GroupState state = finalState != null ? finalState : requireNonNull(current).state();
-    boolean isChanged = !Objects.equals(state, before.state());
+    if (hasTimeAdvanced && slot.hasTick() && before.state().deliversTicks() && state.deliversTicks()) {
+eventsAfter = Stream.concat(eventsAfter.stream(), Stream.of(new SlotEvent.TickEvent(timeMicros))).toList();
+}
+boolean isChanged = !Objects.equals(state, before.state());
     // The first slot of an epoch shows a joiner when the state at its admission is durable.
     boolean archivesState = startsEpoch || (isChanged && needsArchiving(before.state(), state));
     ExecutedSlot executed =
         new ExecutedSlot(
             slot.index(),
             firstIndex,
-            filter.getOrderedIndex(),
-            eventsBefore,
+            filter.getOrderedIndex(), timeMicros, eventsBefore,
             runs,
             slot.commands(),
             eventsAfter,
@@ -295,6 +302,12 @@ public final class DeliveryModule implements ProtocolModule, Group {
       log.markExecuted(slot.getPosition(), requireNonNull(current).roster());
       events.onExecuted(executed);
     }
+  }
+
+  /** The group time never decreases, whatever a proposer's clock says. */
+  private void advanceTime(long proposedMicros) {
+    timeMicros = Math.max(timeMicros, proposedMicros);
+    groupClock.advanceTo(timeMicros);
   }
 
   /** Such a slot changes no state. */
@@ -434,8 +447,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
             positions,
             collectSequences(state),
             viewChanged ? membership.epoch() : before.epochStart().viewId(),
-            viewChanged ? filter.getOrderedIndex() : before.epochStart().viewIndex(),
-            restartNotice));
+            viewChanged ? filter.getOrderedIndex() : before.epochStart().viewIndex(), restartNotice, timeMicros));
     if (dropsOwnRuns) {
       events.onRunsDropped();
     }

@@ -1,5 +1,6 @@
 package org.baton.core.node.execution;
 
+import org.baton.spi.codec.Since;
 import java.util.List;
 import java.util.Map;
 import org.baton.core.slot.Position;
@@ -10,9 +11,10 @@ import org.baton.spi.service.BlockId;
  *
  * @param position the last executed slot
  * @param lanePositions the last cut block of each lane, by node id
+ * @param timeMicros the group time
  */
 public record SavedExecution(
-    Position position, long settledEpoch, Map<Long, Long> lanePositions, Filter filter) {
+    Position position, long settledEpoch, Map<Long, Long> lanePositions, Filter filter, @Since(2) long timeMicros) {
 
   /**
    * The state of the {@link DeliveryFilter}.

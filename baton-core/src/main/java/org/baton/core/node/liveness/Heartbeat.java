@@ -1,5 +1,6 @@
 package org.baton.core.node.liveness;
 
+import org.baton.spi.codec.Since;
 import java.util.List;
 import java.util.Optional;
 import org.baton.core.timing.TimingConfig;
@@ -13,6 +14,7 @@ import org.baton.core.timing.TimingConfig;
  * @param roundTripNanos see {@link TimingConfig#roundTripNanos}
  * @param members the running members of the sender
  * @param followsPause the sender has just resumed or taken over, which explains a late answer
+ * @param epochMicros the sender's wall clock, or 0 from a release without group time
  */
 record Heartbeat(
     boolean isProbe,
@@ -23,7 +25,7 @@ record Heartbeat(
     long majorityAgeNanos,
     long roundTripNanos,
     List<RunningMember> members,
-    boolean followsPause) {
+    boolean followsPause, @Since(2) long epochMicros) {
   /** {@code silenceMillis} is the time since the member last ran, rounded up. */
   record RunningMember(long id, int silenceMillis) {}
 

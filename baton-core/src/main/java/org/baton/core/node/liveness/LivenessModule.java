@@ -1,5 +1,6 @@
 package org.baton.core.node.liveness;
 
+import org.baton.core.timing.GroupClock;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
@@ -45,7 +46,8 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   private final NodeStream stream;
   private final PeerLiveness.Events events;
   private final LivenessTable table;
-  private final FollowerMonitor followers;
+  private final GroupClock groupClock;
+private final FollowerMonitor followers;
   private final RelayRouter router;
   private final RelayedChannel<Heartbeat> channel;
   private final Timer probeTimer;
@@ -73,7 +75,8 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     this.stream = context.require(NodeStream.SERVICE);
     this.events = context.getNotifier(PeerLiveness.SERVICE);
     this.table = new LivenessTable(self, platform::nanoTime, clock::getNanos);
-    this.followers = new FollowerMonitor(context.require(NodeMembers.SERVICE));
+    this.groupClock = local.groupClock();
+this.followers = new FollowerMonitor(context.require(NodeMembers.SERVICE));
     this.router = new RelayRouter(context, local, table);
     this.channel =
         new RelayedChannel<>(context, ChannelIds.HEARTBEATS, Heartbeat.class, this::onHeartbeat);
@@ -102,7 +105,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   public void onState(GroupState state, Roster newRoster) {
     if (newRoster != roster) {
       roster = newRoster;
-      epoch = state.getEpoch();
+      epoch = state.getEpoch();groupClock.setSingleHost(newRoster.getVoters().stream().allMatch(this::isOnOwnHost));
       table.updateMembers(state.membership().voters(), this::isInRoster);
       clearDownOfGrownNodes(state.membership());
       table.recordOwnAnswer(platform.nanoTime(), followers.listRunningMembers());
@@ -264,6 +267,9 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     }
     if (isInRoster(source)) {
       table.recordHeartbeat(source, heartbeat);
+      if (heartbeat.epochMicros() != 0 && !isOnOwnHost(source) && table.hasOwnEcho(heartbeat)) {
+        groupClock.recordSample(source.host(), heartbeat.epochMicros(), heartbeat.echoNanos().orElseThrow());
+      }
       renewLease();
     }
     if (source.equals(roster.getLeader()) && !roster.getCoordinators().contains(self)) {
@@ -298,7 +304,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
             majorityAgeNanos,
             getTiming().roundTripNanos(),
             members,
-            table.hasJustResumed()));
+            table.hasJustResumed(), platform.getEpochMicros()));
   }
 
   private void countAnswers() {
@@ -349,7 +355,9 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     learners = membership.learners();
   }
 
-  private boolean isInRoster(Peer node) {
+  private boolean isOnOwnHost(Peer node) { return node.host().equals(self.host()); }
+
+private boolean isInRoster(Peer node) {
     return roster != null && roster.getRank(node.id()) >= 0;
   }
 }

@@ -172,8 +172,7 @@ final class LivenessTable {
     state.recordHeartbeat(heartbeat.sentNanos());
     long nowNanos = platformClock.getAsLong();
     long echoNanos = heartbeat.echoNanos().orElse(PeerState.NEVER);
-    // Any other echo is that of an earlier delegate's heartbeat.
-    if (echoNanos >= startNanos && echoNanos <= nowNanos) {
+    if (hasOwnEcho(heartbeat)) {
       if (echoNanos > state.getAnsweredProbeNanos()
           && !heartbeat.followsPause()
           && isCutOff(state)
@@ -192,6 +191,12 @@ final class LivenessTable {
         advanceMajority(echoNanos - Math.max(heartbeat.majorityAgeNanos(), 0));
       }
     }
+  }
+
+  /** Any other echo is that of an earlier delegate's heartbeat. */
+  boolean hasOwnEcho(Heartbeat heartbeat) {
+    long echoNanos = heartbeat.echoNanos().orElse(PeerState.NEVER);
+    return echoNanos >= startNanos && echoNanos <= platformClock.getAsLong();
   }
 
   /** A node that probes no majority uses another node's measurement. */

@@ -397,7 +397,7 @@ final class Election {
         return;
       }
       log.truncateAfter(log.getHeldIndex());
-      state.propose(RunSequence.EMPTY, grant.commands());
+      state.propose(RunSequence.EMPTY, grant.commands(), 0);
       state.vote();
     }
     sendChain(candidate, state.getEpoch(), grant.decidedIndex());

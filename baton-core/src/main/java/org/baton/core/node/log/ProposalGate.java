@@ -1,5 +1,6 @@
 package org.baton.core.node.log;
 
+import org.baton.core.timing.GroupClock;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ProposalGate {
   private final CommandPool commands;
   private final OrderingLimit limit;
+private final GroupClock clock;
 
   private final SlotExchange.Events exchangeEvents;
   private final GroupLog.Events logEvents;
@@ -36,12 +38,11 @@ final class ProposalGate {
 
   ProposalGate(
       CommandPool commands,
-      OrderingLimit limit,
-      SlotExchange.Events exchangeEvents,
+      OrderingLimit limit, GroupClock clock, SlotExchange.Events exchangeEvents,
       GroupLog.Events logEvents) {
 
     this.commands = commands;
-    this.limit = limit;
+    this.limit = limit;this.clock = clock;
     this.exchangeEvents = exchangeEvents;
     this.logEvents = logEvents;
   }
@@ -89,7 +90,11 @@ final class ProposalGate {
     }
     RunSequence sequence =
         awaitsEpochCommand(replica) ? RunSequence.EMPTY : limit.takeRuns(runs, replica.getLog());
-    Slot slot = replica.propose(sequence, commands.toList());
+    List<Command> pending = commands.toList();
+    boolean needsTime = !sequence.cut().lastBlocks().isEmpty() || pending.contains(new Command.Tick());
+    // The clock of a lone founder must not set the group time before an application needs it.
+    long timeMicros = needsTime || clock.hasSecondClock() ? clock.readMicros() : 0;
+    Slot slot = replica.propose(sequence, pending, timeMicros);
     for (Command command : slot.commands()) {
       if (command.mayEndEpoch()) {
         epochCommandSlot = slot.index();

@@ -241,7 +241,7 @@ final class Replica {
   }
 
   /** Appends a slot of the promised round. The caller is the proposer, or has the round's grant. */
-  Slot propose(RunSequence runs, List<Command> commands) {
+  Slot propose(RunSequence runs, List<Command> commands, long timeMicros) {
     Position last = log.getLast();
     long index = last.index() + 1;
     Slot complete =
@@ -253,7 +253,7 @@ final class Replica {
             runs,
             commands,
             index - hashes.getLastSlot(),
-            hashes.getLastHash());
+            hashes.getLastHash(), timeMicros);
     // An older release would skip a later level's parts, and omit them when it passes the slot on.
     Slot slot = SLOT_CODEC.restrictToLevel(complete, roster.getLevel()).orElseThrow();
     log.append(slot);

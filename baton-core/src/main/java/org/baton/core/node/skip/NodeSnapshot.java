@@ -36,6 +36,6 @@ public record NodeSnapshot(SavedState state, Results results) {
         state.epochStart(),
         state.finalState().orElse(state.state()),
         sequences,
-        state.restartNotice());
+        state.restartNotice(), results.execution().timeMicros());
   }
 }

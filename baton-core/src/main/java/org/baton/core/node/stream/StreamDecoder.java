@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reverses {@link StreamEncoder}, without copying a message. One thread at a time uses it. */
 public final class StreamDecoder {
-  private static final int SIZE_OFFSET = 4 * Long.BYTES + 1;
+  private static final int SIZE_OFFSET = 5 * Long.BYTES + 1;
   private static final int BLOCK_TABLE_OFFSET = SIZE_OFFSET + 2 * Long.BYTES;
 
   private final LongFunction<ByteBuffer> recordReader;
@@ -60,7 +60,7 @@ public final class StreamDecoder {
   public StreamRecord.Executed decodeSlot(ByteBuffer body, @Nullable GroupState state) {
     long slotIndex = body.position(Long.BYTES).getLong();
     long firstIndex = body.getLong();
-    long lastIndex = body.getLong();
+    long lastIndex = body.getLong();long timeMicros = body.getLong();
     boolean archivesState = body.get() != 0;
     ByteBuffer blockTable = readTable(body.position(BLOCK_TABLE_OFFSET), Long.BYTES);
     ByteBuffer runTable = readTable(body, PackedRuns.BYTES_PER_RUN);
@@ -77,8 +77,7 @@ public final class StreamDecoder {
     var slot =
         new ExecutedSlot(
             slotIndex,
-            firstIndex,
-            lastIndex,
+            firstIndex, lastIndex, timeMicros,
             effects.eventsBefore(),
             List.of(),
             List.of(),

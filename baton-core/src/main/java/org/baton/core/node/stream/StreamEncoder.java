@@ -31,7 +31,7 @@ import org.baton.spi.codec.Codec;
  * <pre>
  * size   field
  *    8   {@link NodeLog#getFloorPosition}
- *   25   slot index, first message index, last message index, whether it archives the state
+ *   33   slot index, first and last message index, group time, whether it archives the state
  *   16   {@link ExecutedSlot#estimateSize}
  *    4   block count; then 8 per block: its position
  *    4   run count; then the table of {@link PackedRuns}
@@ -41,7 +41,7 @@ import org.baton.spi.codec.Codec;
 final class StreamEncoder {
   static final Codec<StreamRecord.Notice> NOTICE_CODEC = Codec.of(StreamRecord.Notice.class);
   static final Codec<Effects> EFFECTS_CODEC = Codec.of(Effects.class);
-  private static final int FIXED_SLOT_BYTES = 61;
+  private static final int FIXED_SLOT_BYTES = 69;
   private static final byte[] NO_BYTES = {};
 
   /** What every member needs of a slot, besides its messages. */
@@ -122,7 +122,7 @@ final class StreamEncoder {
         body -> {
           body.putLong(log.getFloorPosition()).putLong(slot.getSlotIndex());
           body.putLong(slot.getLastIndex() - slot.getMessageCount() + 1)
-              .putLong(slot.getLastIndex());
+              .putLong(slot.getLastIndex()).putLong(slot.getTimeMicros());
           body.put((byte) (slot.archivesState() ? 1 : 0))
               .putLong(size.storedBytes())
               .putLong(size.uncompressedBytes())

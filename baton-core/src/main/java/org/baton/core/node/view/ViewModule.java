@@ -36,7 +36,8 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   private final OrderingSuspension suspension;
   private final Departures departures;
   private final ShutdownCoordinator shutdown;
-  private final LeaderTask leaderTask;
+  private final TickScheduler ticks;
+private final LeaderTask leaderTask;
   private long checkpointPeriodIndex = -1;
 
   public ViewModule(ModuleContext context, LocalMember local) {
@@ -53,7 +54,8 @@ public final class ViewModule implements ProtocolModule, Group.Events {
     this.suspension = new OrderingSuspension(context);
     this.departures = new Departures(context);
     this.shutdown = new ShutdownCoordinator(context);
-    this.leaderTask = new LeaderTask(context, this::submitCommands);
+    this.ticks = new TickScheduler(context);
+this.leaderTask = new LeaderTask(context, this::submitCommands);
 
     context.subscribe(Group.SERVICE, this);
     context.subscribe(Group.SERVICE, new ArchiveSpaceMonitor(context));
@@ -113,6 +115,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
                   : stableSlots.findMinConsumedSlot(state.membership()),
               ownMembers.getDelegateReport().details().settledEpoch(),
               !liveness.listSilentNodes().isEmpty()));
+ticks.submitIfDue(state, clock.getNanos());
     }
     shutdown.stopIfDrained(state);
     planner.changeView(state, roster);

@@ -1,5 +1,6 @@
 package org.baton.core.storage.record;
 
+import org.baton.spi.codec.Since;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -32,13 +33,14 @@ import org.baton.spi.codec.MalformedMessageException;
  * <p>Its encoding refers to the blocks of {@link #listBlocks} by index. They are stored separately.
  *
  * @param state the state after the slot, if a restart depends on the change
+ * @param timeMicros see {@link ExecutedSlot#getTimeMicros}
  */
 public record ArchivedSlot(
     List<SlotEvent> eventsBefore,
     List<DeliveredRun> runs,
     List<SlotEvent> eventsAfter,
-    Optional<GroupState> state) {
-  private static final Codec<Header> CODEC = Codec.of(Header.class);
+    Optional<GroupState> state, long timeMicros) {
+private static final Codec<Header> CODEC = Codec.of(Header.class);
 
   private record RunReference(int senderIndex, int blockIndex, int runIndex) {}
 
@@ -47,10 +49,10 @@ public record ArchivedSlot(
       List<Peer> senders,
       List<RunReference> runs,
       List<SlotEvent> eventsAfter,
-      Optional<GroupState> state) {}
+      Optional<GroupState> state, @Since(2) long timeMicros) {}
 
   static ArchivedSlot of(ExecutedSlot slot, Optional<GroupState> state) {
-    return new ArchivedSlot(slot.getEventsBefore(), slot.getRuns(), slot.getEventsAfter(), state);
+    return new ArchivedSlot(slot.getEventsBefore(), slot.getRuns(), slot.getEventsAfter(), state, slot.getTimeMicros());
   }
 
   /** Throws unless {@code entry} has exactly the messages since the preceding one. */
@@ -106,7 +108,7 @@ public record ArchivedSlot(
     } catch (IndexOutOfBoundsException e) {
       throw new MalformedMessageException("a slot refers to a missing sender, block or run", e);
     }
-    return new ArchivedSlot(header.eventsBefore(), runs, header.eventsAfter(), header.state());
+    return new ArchivedSlot(header.eventsBefore(), runs, header.eventsAfter(), header.state(), header.timeMicros());
   }
 
   /** Encodes everything but the blocks. */
@@ -122,7 +124,7 @@ public record ArchivedSlot(
               run.runIndex()));
     }
     List<Peer> senders = List.copyOf(senderIndexes.keySet());
-    return CODEC.encode(new Header(eventsBefore, senders, references, eventsAfter, state));
+    return CODEC.encode(new Header(eventsBefore, senders, references, eventsAfter, state, timeMicros));
   }
 
   boolean isEmpty() {
@@ -159,8 +161,7 @@ public record ArchivedSlot(
     return new ExecutedSlot(
         position.slotIndex(),
         position.lastIndex() - countMessages() + 1,
-        position.lastIndex(),
-        eventsBefore,
+        position.lastIndex(), timeMicros, eventsBefore,
         runs,
         List.of(),
         eventsAfter,
@@ -172,7 +173,7 @@ public record ArchivedSlot(
     eventsBefore.forEach(event -> event.deliverTo(application));
     try (BlockReader reader = new BlockReader()) {
       ExecutedSlot.deliverRuns(
-          runs, previousIndex + 1, previousIndex + countMessages(), application, reader);
+          runs, previousIndex + 1, previousIndex + countMessages(), timeMicros, application, reader);
     }
     eventsAfter.forEach(event -> event.deliverTo(application));
   }

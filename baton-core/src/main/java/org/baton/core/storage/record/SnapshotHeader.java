@@ -1,5 +1,6 @@
 package org.baton.core.storage.record;
 
+import org.baton.spi.codec.Since;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -13,9 +14,10 @@ import org.baton.spi.codec.Codec;
  * The group's part of an archived snapshot. The application's bytes follow it.
  *
  * @param senderSequences the last message of each voter, by member id
+ * @param timeMicros the group time
  */
 public record SnapshotHeader(
-    GroupState state, Map<Long, Long> senderSequences, WithheldSwaps withheldSwaps) {
+    GroupState state, Map<Long, Long> senderSequences, WithheldSwaps withheldSwaps, @Since(2) long timeMicros) {
   private static final Codec<SnapshotHeader> CODEC = Codec.of(SnapshotHeader.class);
 
   /** Precedes the length. Format 2 starts with the length, which is never negative. */

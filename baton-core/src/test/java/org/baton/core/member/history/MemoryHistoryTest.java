@@ -102,8 +102,7 @@ class MemoryHistoryTest {
       var slot =
           new ExecutedSlot(
               slotIndex,
-              lastIndex - 9,
-              lastIndex,
+              lastIndex - 9, lastIndex, 0,
               List.of(),
               List.of(new ExecutedSlot.DeliveredRun(SELF, block, 0)),
               List.of(),

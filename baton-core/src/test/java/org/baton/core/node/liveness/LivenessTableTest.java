@@ -164,7 +164,7 @@ class LivenessTableTest {
             majorityAgeNanos,
             0,
             List.of(new RunningMember(source.id(), 0)),
-            followsPause));
+            followsPause, 0));
   }
 
   private long getSubjectSilenceNanos() {

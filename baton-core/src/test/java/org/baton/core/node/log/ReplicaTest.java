@@ -41,7 +41,7 @@ class ReplicaTest {
     Round laterRound = new Round(1, 1, 0, 1);
     List<VoteTally.Vote> votes = List.of(new VoteTally.Vote(1, 1, 1));
     replica.promise(laterRound);
-    replica.propose(RunSequence.EMPTY, List.of());
+    replica.propose(RunSequence.EMPTY, List.of(), 0);
     replica.vote();
 
     replica.addVotes(ROUND, votes);
