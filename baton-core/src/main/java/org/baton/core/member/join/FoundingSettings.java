@@ -3,6 +3,7 @@ package org.baton.core.member.join;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.MemberConfig;
+import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.core.state.GroupState;
 
@@ -11,11 +12,15 @@ import org.baton.core.state.GroupState;
  * enters a group only if that has them too.
  */
 public record FoundingSettings(int archiveMembers, List<ModuleSpec> modules) {
+  /** Another name of the default multicast module, which stored groups have. */
+  private static final ModuleSpec DEFAULT_ALIAS =
+      ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "host-shared");
+
   public static FoundingSettings readFrom(MemberConfig config) {
     return new FoundingSettings(
         config.archiveMembers(),
         config.modules().stream()
-            .filter(it -> !MemberConfig.DEFAULT_MODULES.contains(it))
+            .filter(it -> !MemberConfig.DEFAULT_MODULES.contains(it) && !it.equals(DEFAULT_ALIAS))
             .toList());
   }
 
