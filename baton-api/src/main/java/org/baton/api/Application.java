@@ -1,9 +1,9 @@
 package org.baton.api;
 
-import java.util.Optional;
-import java.time.Duration;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.util.Optional;
 
 /**
  * The callbacks of a member. They run one at a time on its delivery thread, in the group's order. A
@@ -93,7 +93,8 @@ public interface Application {
 
   private boolean isOverridden(String methodName, Class<?>... parameterTypes) {
     try {
-      return getClass().getMethod(methodName, parameterTypes).getDeclaringClass() != Application.class;
+      return getClass().getMethod(methodName, parameterTypes).getDeclaringClass()
+          != Application.class;
     } catch (NoSuchMethodException e) {
       throw new LinkageError("Application." + methodName + " is missing", e);
     }

@@ -65,7 +65,10 @@ final class FrameWriter {
             .putLong(message.sender().id())
             .putLong(message.sequence());
         if (version > LocalSocketServer.OLDEST_VERSION) {
-          queued.putLong(message.timestampMicros()).putLong(message.number()).putString(encodeName(message.senderName()));
+          queued
+              .putLong(message.timestampMicros())
+              .putLong(message.number())
+              .putString(encodeName(message.senderName()));
         }
         queued.putBytes(message.payload());
         notEmpty.signal();

@@ -211,7 +211,8 @@ final class StackDriver implements Network.Receiver {
             modules.removal().getSettledEpoch(),
             modules.removal().getEntryEpoch(),
             isDrained,
-            modules.history().hasLostGap(), deliveryQueue.getTickIntervalNanos());
+            modules.history().hasLostGap(),
+            deliveryQueue.getTickIntervalNanos());
     if (!latest.equals(details)) {
       details = latest;
       modules.node().submit(new NodeRequest.ReportChanged());

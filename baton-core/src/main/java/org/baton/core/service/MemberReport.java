@@ -1,7 +1,7 @@
 package org.baton.core.service;
 
-import org.baton.spi.codec.Since;
 import java.util.Optional;
+import org.baton.spi.codec.Since;
 
 /**
  * The latest state of a member, as its node sees it.
@@ -39,7 +39,7 @@ public record MemberReport(
    * @param isDrained the group is shutting down, all of the member's sends are accepted, and it
    *     needs no archive to deliver its backlog
    * @param hasLostGap for a second, every source has answered that it lacks the next message
- * @param tickIntervalNanos the interval of the ticks that the application needs, or 0
+   * @param tickIntervalNanos the interval of the ticks that the application needs, or 0
    */
   public record Details(
       boolean modulesLoaded,
@@ -49,7 +49,8 @@ public record MemberReport(
       long settledEpoch,
       long entryEpoch,
       boolean isDrained,
-      boolean hasLostGap, @Since(2) long tickIntervalNanos) {
+      boolean hasLostGap,
+      @Since(2) long tickIntervalNanos) {
     public static final Details INITIAL =
         new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0, false, false, 0);
   }

@@ -43,7 +43,7 @@ public sealed interface StreamRecord {
    * @param state the state after {@code position}
    * @param senderSequences each voter's last message up to {@code position}, by member id
    * @param restartNotice present if the first view after a restart is still to be announced
- * @param timeMicros the group time after {@code position}
+   * @param timeMicros the group time after {@code position}
    */
   record Skipped(
       ArchivePosition position,
@@ -51,7 +51,9 @@ public sealed interface StreamRecord {
       EpochStart epochStart,
       GroupState state,
       Map<Long, Long> senderSequences,
-      Optional<EpochStart.RestartNotice> restartNotice, long timeMicros) implements Notice {}
+      Optional<EpochStart.RestartNotice> restartNotice,
+      long timeMicros)
+      implements Notice {}
 
   /** A majority has run so recently that members may take new sends for {@code validNanos}. */
   record Majority(long validNanos) implements Notice {}

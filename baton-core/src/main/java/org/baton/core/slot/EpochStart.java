@@ -1,6 +1,5 @@
 package org.baton.core.slot;
 
-import org.baton.spi.codec.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.api.View;
 import org.baton.core.state.GroupState;
+import org.baton.spi.codec.Since;
 import org.baton.spi.service.Round;
 
 /**
@@ -35,7 +35,8 @@ public record EpochStart(
     Map<Long, Long> senderSequences,
     long viewId,
     long viewIndex,
-    Optional<RestartNotice> restartNotice, @Since(2) long timeMicros) {
+    Optional<RestartNotice> restartNotice,
+    @Since(2) long timeMicros) {
   /**
    * What the application learns just before the first view after a restart. A provisional
    * generation makes no callback, because the next restart may discard it.
@@ -73,7 +74,8 @@ public record EpochStart(
         senderSequences,
         viewId,
         viewIndex,
-        Optional.empty(), 0);
+        Optional.empty(),
+        0);
   }
 
   public static EpochStart found(Peer founder, List<ModuleSpec> modules) {
@@ -85,7 +87,8 @@ public record EpochStart(
   }
 
   /** Starts a provisional generation, which has no view yet. */
-  public static EpochStart startGeneration(GroupState state, Optional<RestartNotice> notice, long timeMicros) {
+  public static EpochStart startGeneration(
+      GroupState state, Optional<RestartNotice> notice, long timeMicros) {
     long recoveredIndex = notice.map(it -> it.restart().recoveredIndex()).orElse(0L);
     Round round = Round.firstOf(state.getEpoch() - 1);
     return new EpochStart(

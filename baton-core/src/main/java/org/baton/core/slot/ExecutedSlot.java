@@ -35,7 +35,7 @@ public final class ExecutedSlot {
   private final long slotIndex;
   private final long firstIndex;
   private final long lastIndex;
-private final long timeMicros;
+  private final long timeMicros;
   private final List<SlotEvent> eventsBefore;
   private final List<Command> commands;
   private final List<SlotEvent> eventsAfter;
@@ -49,14 +49,17 @@ private final long timeMicros;
   public ExecutedSlot(
       long slotIndex,
       long firstIndex,
-      long lastIndex, long timeMicros, List<SlotEvent> eventsBefore,
+      long lastIndex,
+      long timeMicros,
+      List<SlotEvent> eventsBefore,
       List<DeliveredRun> runs,
       List<Command> commands,
       List<SlotEvent> eventsAfter,
       boolean archivesState) {
     this.slotIndex = slotIndex;
     this.firstIndex = firstIndex;
-    this.lastIndex = lastIndex;this.timeMicros = timeMicros;
+    this.lastIndex = lastIndex;
+    this.timeMicros = timeMicros;
     this.eventsBefore = eventsBefore;
     this.runs = runs;
     this.commands = commands;
@@ -80,9 +83,11 @@ private final long timeMicros;
   }
 
   /** Returns the group time after this slot, which is the timestamp of its messages. */
-public long getTimeMicros() { return timeMicros; }
+  public long getTimeMicros() {
+    return timeMicros;
+  }
 
-public long getMessageCount() {
+  public long getMessageCount() {
     return lastIndex - firstIndex + 1;
   }
 
@@ -194,7 +199,8 @@ public long getMessageCount() {
     if (packedRuns == null) {
       deliverRuns(getRuns(), firstIndex, lastIndex, timeMicros, application, reader);
     } else {
-      packedRuns.deliverTo(new MessageCursor(firstIndex, lastIndex, timeMicros, application, reader));
+      packedRuns.deliverTo(
+          new MessageCursor(firstIndex, lastIndex, timeMicros, application, reader));
     }
     eventsAfter.forEach(event -> event.deliverTo(application));
   }
@@ -202,7 +208,9 @@ public long getMessageCount() {
   public static void deliverRuns(
       List<DeliveredRun> runs,
       long firstIndex,
-      long lastIndex, long timeMicros, Application application,
+      long lastIndex,
+      long timeMicros,
+      Application application,
       BlockReader reader) {
     var cursor = new MessageCursor(firstIndex, lastIndex, timeMicros, application, reader);
     for (DeliveredRun run : runs) {

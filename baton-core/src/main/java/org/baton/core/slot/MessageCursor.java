@@ -13,7 +13,7 @@ final class MessageCursor implements Message {
   private static final Peer NO_SENDER = new Peer(0, "", "", "");
 
   private final long lastIndex;
-private final long timeMicros;
+  private final long timeMicros;
   private final Application application;
   private final BlockReader reader;
   private long index;
@@ -21,8 +21,14 @@ private final long timeMicros;
   private Peer sender = NO_SENDER;
   private ByteBuffer payload = NO_PAYLOAD;
 
-  MessageCursor(long firstIndex, long lastIndex, long timeMicros, Application application, BlockReader reader) {
-    this.lastIndex = lastIndex;this.timeMicros = timeMicros;
+  MessageCursor(
+      long firstIndex,
+      long lastIndex,
+      long timeMicros,
+      Application application,
+      BlockReader reader) {
+    this.lastIndex = lastIndex;
+    this.timeMicros = timeMicros;
     this.application = application;
     this.reader = reader;
     index = firstIndex;
@@ -50,9 +56,13 @@ private final long timeMicros;
     return index;
   }
 
-  @Override public long timestampMicros() { return timeMicros; }
+  @Override
+  public long timestampMicros() {
+    return timeMicros;
+  }
 
-@Override public Peer sender() {
+  @Override
+  public Peer sender() {
     return sender;
   }
 

@@ -1,8 +1,8 @@
 package org.baton.core.slot;
 
-import org.baton.spi.codec.Since;
 import java.util.List;
 import org.baton.core.state.Command;
+import org.baton.spi.codec.Since;
 import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
 
@@ -20,15 +20,19 @@ public record Slot(
     long proposerId,
     RunSequence runs,
     List<Command> commands,
-    long stateAge, int stateHash, @Since(2) long timeMicros) {
+    long stateAge,
+    int stateHash,
+    @Since(2) long timeMicros) {
   /** Returns the last slot that the proposer had executed. */
   public long getStateSlot() {
     return index - stateAge;
   }
 
-  public boolean hasTick() { return commands.contains(new Command.Tick()); }
+  public boolean hasTick() {
+    return commands.contains(new Command.Tick());
+  }
 
-public Cut getCut() {
+  public Cut getCut() {
     return runs.cut();
   }
 

@@ -1,11 +1,11 @@
 package org.baton.core.slot;
 
-import org.baton.spi.codec.Since;
 import org.baton.api.Application;
 import org.baton.api.Restart;
 import org.baton.api.Roles;
 import org.baton.api.SwapRecord;
 import org.baton.api.View;
+import org.baton.spi.codec.Since;
 
 /** A callback other than a message. Archives store these. */
 public sealed interface SlotEvent {
@@ -17,7 +17,8 @@ public sealed interface SlotEvent {
 
   record RestartEvent(Restart restart) implements SlotEvent {}
 
-@Since(2) record TickEvent(long timeMicros) implements SlotEvent {}
+  @Since(2)
+  record TickEvent(long timeMicros) implements SlotEvent {}
 
   default void deliverTo(Application application) {
     switch (this) {
@@ -25,7 +26,7 @@ public sealed interface SlotEvent {
       case SwapEvent(SwapRecord swap) -> application.onSwap(swap);
       case RolesEvent(Roles roles) -> application.onRoles(roles);
       case RestartEvent(Restart restart) -> application.onRestart(restart);
-case TickEvent(long timeMicros) -> application.onTick(timeMicros);
+      case TickEvent(long timeMicros) -> application.onTick(timeMicros);
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.baton.core.state;
 
-import org.baton.spi.codec.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -245,9 +244,10 @@ public sealed interface Command {
   }
 
   /** Reports the time of its slot to the applications, and changes nothing. */
-@Since(2) record Tick() implements Command {}
+  @Since(2)
+  record Tick() implements Command {}
 
-/** A member has taken over its node. This only informs applications and later joiners. */
+  /** A member has taken over its node. This only informs applications and later joiners. */
   record RecordDelegate(long nodeId, long term, long memberId) implements Command {}
 
   /** The node's delegate in {@code term} is in {@code zone}. */

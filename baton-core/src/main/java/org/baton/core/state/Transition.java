@@ -100,7 +100,8 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.Nominate nomination -> views.nominate(nomination);
         case Command.RecordArchives _,
             Command.Credit _,
-            Command.Barrier _, Command.Tick _,
+            Command.Barrier _,
+            Command.Tick _,
             Command.MarkRecord _ -> {}
         case Command.RecordDelegate takeover -> {
           Membership changed = MembershipRules.recordDelegate(membership, takeover);

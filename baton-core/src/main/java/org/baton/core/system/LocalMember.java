@@ -1,6 +1,5 @@
 package org.baton.core.system;
 
-import org.baton.core.timing.GroupClock;
 import org.baton.api.Application;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
@@ -9,6 +8,7 @@ import org.baton.core.latency.MessageTracer;
 import org.baton.core.platform.Platform;
 import org.baton.core.stack.TurnBudget;
 import org.baton.core.timing.BatchInterval;
+import org.baton.core.timing.GroupClock;
 
 /**
  * What the fixed modules of one member are constructed with.
@@ -26,7 +26,9 @@ public record LocalMember(
     Platform platform,
     Counters counters,
     TurnBudget turnBudget,
-    BatchInterval batchInterval, GroupClock groupClock, MessageTracer tracer) {
+    BatchInterval batchInterval,
+    GroupClock groupClock,
+    MessageTracer tracer) {
   public LocalMember(
       Peer self, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
     this(
@@ -37,13 +39,23 @@ public record LocalMember(
         platform,
         counters,
         new TurnBudget(platform::nanoTime),
-        new BatchInterval(), new GroupClock(platform::nanoTime, platform::getEpochMicros),
+        new BatchInterval(),
+        new GroupClock(platform::nanoTime, platform::getEpochMicros),
         new MessageTracer(self.id(), platform::nanoTime, platform::getEpochMicros));
   }
 
   public LocalMember withSelf(Peer newSelf) {
     return new LocalMember(
-        newSelf, member, config, hasState, platform, counters, turnBudget, batchInterval, groupClock, tracer);
+        newSelf,
+        member,
+        config,
+        hasState,
+        platform,
+        counters,
+        turnBudget,
+        batchInterval,
+        groupClock,
+        tracer);
   }
 
   /** Runs on the delivery thread. */

@@ -50,7 +50,9 @@ public final class GroupClock {
     isSingleHost = value;
   }
 
-  /** Another host has read {@code epochMicros} between this member's {@code earliestNanos} and now. */
+  /**
+   * Another host has read {@code epochMicros} between this member's {@code earliestNanos} and now.
+   */
   public void recordSample(String host, long epochMicros, long earliestNanos) {
     long nowMicros = readMonotonicMicros();
     var sample =

@@ -5,7 +5,8 @@ import java.time.Duration;
 /** The limits of {@link org.baton.api.Application#getTickInterval}. */
 public final class TickInterval {
   /** A tick shares the slot of a checkpoint. */
-  private static final Duration MIN = Duration.ofNanos(TimingConfig.DEFAULT.getHeartbeatIntervalNanos());
+  private static final Duration MIN =
+      Duration.ofNanos(TimingConfig.DEFAULT.getHeartbeatIntervalNanos());
 
   private static final Duration MAX = Duration.ofHours(1);
 

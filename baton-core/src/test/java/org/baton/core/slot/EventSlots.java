@@ -10,7 +10,9 @@ public final class EventSlots {
   public static ExecutedSlot createSlot(long slotIndex, List<SlotEvent> events) {
     return new ExecutedSlot(
         slotIndex,
-        10 * slotIndex + 1, 10 * slotIndex, 0,
+        10 * slotIndex + 1,
+        10 * slotIndex,
+        0,
         events,
         List.of(),
         List.of(),

@@ -1,6 +1,5 @@
 package org.baton.core.member.delivery;
 
-import org.baton.core.timing.TickInterval;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import org.baton.core.member.transfer.SnapshotDelay;
 import org.baton.core.member.transfer.SnapshotPort;
 import org.baton.core.member.transfer.SnapshotPosition;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.timing.TickInterval;
 import org.jspecify.annotations.Nullable;
 
 /** Runs every callback of the application, in order, on the delivery executor. Thread-safe. */
@@ -60,7 +60,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   private final Peer self;
   private final Application application;
   private final long tickIntervalNanos;
-private final Executor executor;
+  private final Executor executor;
   private final SnapshotDelay snapshotDelay;
   private final Observer observer;
   private final Application filter = new CallbackFilter();
@@ -97,8 +97,9 @@ private final Executor executor;
     this.backlog = new SlotBacklog(self, this::wakeIfIdle);
 
     this.application = application;
-    this.tickIntervalNanos = application.getTickInterval().map(TickInterval::toValidNanos).orElse(0L);
-this.executor = executor;
+    this.tickIntervalNanos =
+        application.getTickInterval().map(TickInterval::toValidNanos).orElse(0L);
+    this.executor = executor;
     this.snapshotDelay = snapshotDelay;
     this.observer = observer;
   }
@@ -128,9 +129,11 @@ this.executor = executor;
   }
 
   /** Returns {@link Application#getTickInterval}, or 0. */
-public long getTickIntervalNanos() { return tickIntervalNanos; }
+  public long getTickIntervalNanos() {
+    return tickIntervalNanos;
+  }
 
-public SlotBacklog getBacklog() {
+  public SlotBacklog getBacklog() {
     return backlog;
   }
 
@@ -413,9 +416,15 @@ public SlotBacklog getBacklog() {
       }
     }
 
-    @Override public void onTick(long timestampMicros) { if (!dropIfStopped()) { application.onTick(timestampMicros); } }
+    @Override
+    public void onTick(long timestampMicros) {
+      if (!dropIfStopped()) {
+        application.onTick(timestampMicros);
+      }
+    }
 
-@Override public void onRoles(Roles roles) {
+    @Override
+    public void onRoles(Roles roles) {
       if (!dropIfStopped()) {
         application.onRoles(roles);
       }

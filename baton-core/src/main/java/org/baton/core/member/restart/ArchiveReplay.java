@@ -50,7 +50,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
   private WithheldSwaps withheldSwaps = WithheldSwaps.NONE;
 
   private @Nullable GroupState lastState;
-private long timeMicros;
+  private long timeMicros;
   private Release release = Release.CURRENT;
   private ReplayObserver observer = (_, _, _) -> {};
 
@@ -143,7 +143,8 @@ private long timeMicros;
     try (InputStream input = directory.openSnapshot(extent)) {
       SnapshotHeader header = SnapshotHeader.readFrom(input);
       checkLevel(header.state());
-      lastState = header.state();timeMicros = header.timeMicros();
+      lastState = header.state();
+      timeMicros = header.timeMicros();
       withheldSwaps = header.withheldSwaps();
       senderSequences.putAll(header.senderSequences());
       observer.onReplay(extent.start().lastIndex(), header.state(), List.of());
@@ -165,7 +166,8 @@ private long timeMicros;
       senderSequences.put(
           run.sender().id(), firstSequence + run.block().getMessageCount(run.runIndex()) - 1);
     }
-    lastState = after;timeMicros = slot.timeMicros();
+    lastState = after;
+    timeMicros = slot.timeMicros();
     withheldSwaps = withheldSwaps.applySlot(slot.eventsBefore(), before, after);
   }
 

@@ -297,7 +297,9 @@ public final class Startup {
           Durability.createProvisional(local.config().archiveMembers(), Optional.empty(), record);
       start =
           EpochStart.startGeneration(
-              start.state().startGeneration(self, release, List.of(), durability), Optional.empty(), 0);
+              start.state().startGeneration(self, release, List.of(), durability),
+              Optional.empty(),
+              0);
     }
     node.enter(start);
   }

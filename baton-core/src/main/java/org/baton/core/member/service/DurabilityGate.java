@@ -46,7 +46,7 @@ public final class DurabilityGate {
   private volatile ArchivePosition position;
   private volatile long lastStateSlot;
   private GroupState state;
-private long timeMicros;
+  private long timeMicros;
   private WithheldSwaps withheldSwaps;
   private ArchivePosition archivedPosition;
   private @Nullable Map<ArchivePosition, ArchivedSlot> earlierEntries;
@@ -63,7 +63,8 @@ private long timeMicros;
     this.self = self;
     this.output = output;
     this.position = new ArchivePosition(start.slotIndex(), start.orderedIndex());
-    this.state = start.state();this.timeMicros = start.timeMicros();
+    this.state = start.state();
+    this.timeMicros = start.timeMicros();
     this.withheldSwaps = WithheldSwaps.of(start.restartNotice());
     this.archivedPosition = position;
     this.missingEnd = position;
@@ -74,7 +75,8 @@ private long timeMicros;
     heldEntries.clear();
     heldGap = gap;
     lastStateSlot = gap.position().slotIndex();
-    state = gap.state();timeMicros = gap.timeMicros();
+    state = gap.state();
+    timeMicros = gap.timeMicros();
     withheldSwaps = WithheldSwaps.of(gap.restartNotice());
     missingEnd = new ArchivePosition(gap.archivedSlot(), gap.position().lastIndex());
     archivedPosition = missingEnd;
@@ -104,7 +106,9 @@ private long timeMicros;
       boolean isGenerationFinal = !state.isProvisional();
       position = entry.getPosition();
       withheldSwaps = withheldSwaps.applySlot(entry.slot().getEventsBefore(), state, entry.state());
-      state = entry.state();timeMicros = entry.slot().getTimeMicros(); if (isGenerationFinal && entry.slot().archivesState()) {
+      state = entry.state();
+      timeMicros = entry.slot().getTimeMicros();
+      if (isGenerationFinal && entry.slot().archivesState()) {
         output.onStateFinal(state);
       }
       acceptedSequence = Math.max(acceptedSequence, entry.slot().findLastSequence(self.id()));

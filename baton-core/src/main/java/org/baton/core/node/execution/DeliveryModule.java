@@ -1,6 +1,5 @@
 package org.baton.core.node.execution;
 
-import org.baton.core.timing.GroupClock;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -39,6 +38,7 @@ import org.baton.core.state.Node;
 import org.baton.core.state.Transition;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.GroupClock;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -69,7 +69,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private final TurnBudget budget;
   private final Timer executionTimer;
   private final StateHashes hashes;
-private final GroupClock groupClock;
+  private final GroupClock groupClock;
   private final DivergenceDetector divergence;
   private final Map<Long, Long> lanePositions = new HashMap<>();
   private final ArrayDeque<ResolvedBlock> resolvedBlocks = new ArrayDeque<>();
@@ -79,14 +79,15 @@ private final GroupClock groupClock;
   private long executedSlot;
   private long stableSlot;
   private long settledEpoch;
-private long timeMicros;
+  private long timeMicros;
   private boolean isMemoryLimited;
 
   /** The state that has removed this node. */
   private @Nullable GroupState finalState;
 
   public DeliveryModule(ModuleContext context, LocalMember local, StateHashes hashes) {
-    this.hashes = hashes;this.groupClock = local.groupClock();
+    this.hashes = hashes;
+    this.groupClock = local.groupClock();
     this.self = local.self();
     this.members = context.require(NodeMembers.SERVICE);
     this.stream = context.require(NodeStream.SERVICE);
@@ -113,7 +114,8 @@ private long timeMicros;
       executedSlot = start.slotIndex();
       stableSlot = executedSlot;
       executedRound = start.slotRound();
-      restartNotice = start.restartNotice();advanceTime(start.timeMicros());
+      restartNotice = start.restartNotice();
+      advanceTime(start.timeMicros());
       stream.publish(new StreamRecord.Entered(start));
       enterEpoch(start);
     }
@@ -186,7 +188,8 @@ private long timeMicros;
         new Position(executedRound, executedSlot),
         settledEpoch,
         new HashMap<>(lanePositions),
-        filter.save(voters), timeMicros);
+        filter.save(voters),
+        timeMicros);
   }
 
   /**
@@ -198,7 +201,8 @@ private long timeMicros;
       SavedState saved, SavedExecution execution, Roster roster, List<BlockId> blockIds) {
     executedSlot = execution.position().index();
     executedRound = execution.position().round();
-    settledEpoch = execution.settledEpoch();advanceTime(execution.timeMicros());
+    settledEpoch = execution.settledEpoch();
+    advanceTime(execution.timeMicros());
     resolvedBlocks.clear();
     lanePositions.clear();
     lanePositions.putAll(execution.lanePositions());
@@ -262,24 +266,31 @@ private long timeMicros;
     executedRound = slot.round();
     isMemoryLimited = slot.runs().isMemoryLimited();
     boolean hasTimeAdvanced = slot.timeMicros() > timeMicros;
-advanceTime(slot.timeMicros());
-long firstIndex = filter.getOrderedIndex() + 1;
+    advanceTime(slot.timeMicros());
+    long firstIndex = filter.getOrderedIndex() + 1;
     boolean startsEpoch = slot.index() == before.epochStart().slotIndex() + 1;
     List<SlotEvent> eventsBefore = startsEpoch ? establishEpoch(before) : List.of();
     List<ExecutedSlot.DeliveredRun> runs = orderRuns(slot.runs());
     List<SlotEvent> eventsAfter = hasOnlyCredits(slot) ? List.of() : applyCommands(slot, before);
     GroupState state = finalState != null ? finalState : requireNonNull(current).state();
-    if (hasTimeAdvanced && slot.hasTick() && before.state().deliversTicks() && state.deliversTicks()) {
-eventsAfter = Stream.concat(eventsAfter.stream(), Stream.of(new SlotEvent.TickEvent(timeMicros))).toList();
-}
-boolean isChanged = !Objects.equals(state, before.state());
+    if (hasTimeAdvanced
+        && slot.hasTick()
+        && before.state().deliversTicks()
+        && state.deliversTicks()) {
+      eventsAfter =
+          Stream.concat(eventsAfter.stream(), Stream.of(new SlotEvent.TickEvent(timeMicros)))
+              .toList();
+    }
+    boolean isChanged = !Objects.equals(state, before.state());
     // The first slot of an epoch shows a joiner when the state at its admission is durable.
     boolean archivesState = startsEpoch || (isChanged && needsArchiving(before.state(), state));
     ExecutedSlot executed =
         new ExecutedSlot(
             slot.index(),
             firstIndex,
-            filter.getOrderedIndex(), timeMicros, eventsBefore,
+            filter.getOrderedIndex(),
+            timeMicros,
+            eventsBefore,
             runs,
             slot.commands(),
             eventsAfter,
@@ -447,7 +458,9 @@ boolean isChanged = !Objects.equals(state, before.state());
             positions,
             collectSequences(state),
             viewChanged ? membership.epoch() : before.epochStart().viewId(),
-            viewChanged ? filter.getOrderedIndex() : before.epochStart().viewIndex(), restartNotice, timeMicros));
+            viewChanged ? filter.getOrderedIndex() : before.epochStart().viewIndex(),
+            restartNotice,
+            timeMicros));
     if (dropsOwnRuns) {
       events.onRunsDropped();
     }

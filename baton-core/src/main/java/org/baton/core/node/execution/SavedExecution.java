@@ -1,9 +1,9 @@
 package org.baton.core.node.execution;
 
-import org.baton.spi.codec.Since;
 import java.util.List;
 import java.util.Map;
 import org.baton.core.slot.Position;
+import org.baton.spi.codec.Since;
 import org.baton.spi.service.BlockId;
 
 /**
@@ -14,7 +14,11 @@ import org.baton.spi.service.BlockId;
  * @param timeMicros the group time
  */
 public record SavedExecution(
-    Position position, long settledEpoch, Map<Long, Long> lanePositions, Filter filter, @Since(2) long timeMicros) {
+    Position position,
+    long settledEpoch,
+    Map<Long, Long> lanePositions,
+    Filter filter,
+    @Since(2) long timeMicros) {
 
   /**
    * The state of the {@link DeliveryFilter}.

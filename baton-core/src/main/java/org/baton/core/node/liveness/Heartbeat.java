@@ -1,9 +1,9 @@
 package org.baton.core.node.liveness;
 
-import org.baton.spi.codec.Since;
 import java.util.List;
 import java.util.Optional;
 import org.baton.core.timing.TimingConfig;
+import org.baton.spi.codec.Since;
 
 /**
  * A probe, or the reply to one. Times are those of each node's platform clock.
@@ -25,7 +25,8 @@ record Heartbeat(
     long majorityAgeNanos,
     long roundTripNanos,
     List<RunningMember> members,
-    boolean followsPause, @Since(2) long epochMicros) {
+    boolean followsPause,
+    @Since(2) long epochMicros) {
   /** {@code silenceMillis} is the time since the member last ran, rounded up. */
   record RunningMember(long id, int silenceMillis) {}
 

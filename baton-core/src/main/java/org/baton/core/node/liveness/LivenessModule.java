@@ -1,6 +1,5 @@
 package org.baton.core.node.liveness;
 
-import org.baton.core.timing.GroupClock;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
@@ -26,6 +25,7 @@ import org.baton.core.state.Removal;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.RelayedChannel;
+import org.baton.core.timing.GroupClock;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
@@ -47,7 +47,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   private final PeerLiveness.Events events;
   private final LivenessTable table;
   private final GroupClock groupClock;
-private final FollowerMonitor followers;
+  private final FollowerMonitor followers;
   private final RelayRouter router;
   private final RelayedChannel<Heartbeat> channel;
   private final Timer probeTimer;
@@ -76,7 +76,7 @@ private final FollowerMonitor followers;
     this.events = context.getNotifier(PeerLiveness.SERVICE);
     this.table = new LivenessTable(self, platform::nanoTime, clock::getNanos);
     this.groupClock = local.groupClock();
-this.followers = new FollowerMonitor(context.require(NodeMembers.SERVICE));
+    this.followers = new FollowerMonitor(context.require(NodeMembers.SERVICE));
     this.router = new RelayRouter(context, local, table);
     this.channel =
         new RelayedChannel<>(context, ChannelIds.HEARTBEATS, Heartbeat.class, this::onHeartbeat);
@@ -105,7 +105,8 @@ this.followers = new FollowerMonitor(context.require(NodeMembers.SERVICE));
   public void onState(GroupState state, Roster newRoster) {
     if (newRoster != roster) {
       roster = newRoster;
-      epoch = state.getEpoch();groupClock.setSingleHost(newRoster.getVoters().stream().allMatch(this::isOnOwnHost));
+      epoch = state.getEpoch();
+      groupClock.setSingleHost(newRoster.getVoters().stream().allMatch(this::isOnOwnHost));
       table.updateMembers(state.membership().voters(), this::isInRoster);
       clearDownOfGrownNodes(state.membership());
       table.recordOwnAnswer(platform.nanoTime(), followers.listRunningMembers());
@@ -268,7 +269,8 @@ this.followers = new FollowerMonitor(context.require(NodeMembers.SERVICE));
     if (isInRoster(source)) {
       table.recordHeartbeat(source, heartbeat);
       if (heartbeat.epochMicros() != 0 && !isOnOwnHost(source) && table.hasOwnEcho(heartbeat)) {
-        groupClock.recordSample(source.host(), heartbeat.epochMicros(), heartbeat.echoNanos().orElseThrow());
+        groupClock.recordSample(
+            source.host(), heartbeat.epochMicros(), heartbeat.echoNanos().orElseThrow());
       }
       renewLease();
     }
@@ -304,7 +306,8 @@ this.followers = new FollowerMonitor(context.require(NodeMembers.SERVICE));
             majorityAgeNanos,
             getTiming().roundTripNanos(),
             members,
-            table.hasJustResumed(), platform.getEpochMicros()));
+            table.hasJustResumed(),
+            platform.getEpochMicros()));
   }
 
   private void countAnswers() {
@@ -355,9 +358,11 @@ this.followers = new FollowerMonitor(context.require(NodeMembers.SERVICE));
     learners = membership.learners();
   }
 
-  private boolean isOnOwnHost(Peer node) { return node.host().equals(self.host()); }
+  private boolean isOnOwnHost(Peer node) {
+    return node.host().equals(self.host());
+  }
 
-private boolean isInRoster(Peer node) {
+  private boolean isInRoster(Peer node) {
     return roster != null && roster.getRank(node.id()) >= 0;
   }
 }

@@ -1,6 +1,5 @@
 package org.baton.core.node.log;
 
-import org.baton.core.timing.GroupClock;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.baton.core.slot.EndorsedRuns;
 import org.baton.core.slot.RunSequence;
 import org.baton.core.slot.Slot;
 import org.baton.core.state.Command;
+import org.baton.core.timing.GroupClock;
 import org.baton.spi.service.Round;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ProposalGate {
   private final CommandPool commands;
   private final OrderingLimit limit;
-private final GroupClock clock;
+  private final GroupClock clock;
 
   private final SlotExchange.Events exchangeEvents;
   private final GroupLog.Events logEvents;
@@ -38,11 +38,14 @@ private final GroupClock clock;
 
   ProposalGate(
       CommandPool commands,
-      OrderingLimit limit, GroupClock clock, SlotExchange.Events exchangeEvents,
+      OrderingLimit limit,
+      GroupClock clock,
+      SlotExchange.Events exchangeEvents,
       GroupLog.Events logEvents) {
 
     this.commands = commands;
-    this.limit = limit;this.clock = clock;
+    this.limit = limit;
+    this.clock = clock;
     this.exchangeEvents = exchangeEvents;
     this.logEvents = logEvents;
   }
@@ -91,7 +94,8 @@ private final GroupClock clock;
     RunSequence sequence =
         awaitsEpochCommand(replica) ? RunSequence.EMPTY : limit.takeRuns(runs, replica.getLog());
     List<Command> pending = commands.toList();
-    boolean needsTime = !sequence.cut().lastBlocks().isEmpty() || pending.contains(new Command.Tick());
+    boolean needsTime =
+        !sequence.cut().lastBlocks().isEmpty() || pending.contains(new Command.Tick());
     // The clock of a lone founder must not set the group time before an application needs it.
     long timeMicros = needsTime || clock.hasSecondClock() ? clock.readMicros() : 0;
     Slot slot = replica.propose(sequence, pending, timeMicros);

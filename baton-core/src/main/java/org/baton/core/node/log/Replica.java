@@ -253,7 +253,8 @@ final class Replica {
             runs,
             commands,
             index - hashes.getLastSlot(),
-            hashes.getLastHash(), timeMicros);
+            hashes.getLastHash(),
+            timeMicros);
     // An older release would skip a later level's parts, and omit them when it passes the slot on.
     Slot slot = SLOT_CODEC.restrictToLevel(complete, roster.getLevel()).orElseThrow();
     log.append(slot);

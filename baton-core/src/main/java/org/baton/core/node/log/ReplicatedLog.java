@@ -82,7 +82,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
         new RelayedChannel<>(context, ChannelIds.RELAYED_LOG, LogMessage.class, this::onMessage);
     this.commands = new CommandPool(clock);
     this.orderingLimit = new OrderingLimit(lanes);
-    this.gate = new ProposalGate(commands, orderingLimit, local.groupClock(), exchangeEvents, logEvents);
+    this.gate =
+        new ProposalGate(commands, orderingLimit, local.groupClock(), exchangeEvents, logEvents);
     this.repair = new LogRepair(context, local, this::getReplica, this::onRepairRequest);
     this.election =
         new Election(

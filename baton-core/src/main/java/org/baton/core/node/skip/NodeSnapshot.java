@@ -36,6 +36,7 @@ public record NodeSnapshot(SavedState state, Results results) {
         state.epochStart(),
         state.finalState().orElse(state.state()),
         sequences,
-        state.restartNotice(), results.execution().timeMicros());
+        state.restartNotice(),
+        results.execution().timeMicros());
   }
 }

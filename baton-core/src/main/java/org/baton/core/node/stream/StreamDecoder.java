@@ -60,7 +60,8 @@ public final class StreamDecoder {
   public StreamRecord.Executed decodeSlot(ByteBuffer body, @Nullable GroupState state) {
     long slotIndex = body.position(Long.BYTES).getLong();
     long firstIndex = body.getLong();
-    long lastIndex = body.getLong();long timeMicros = body.getLong();
+    long lastIndex = body.getLong();
+    long timeMicros = body.getLong();
     boolean archivesState = body.get() != 0;
     ByteBuffer blockTable = readTable(body.position(BLOCK_TABLE_OFFSET), Long.BYTES);
     ByteBuffer runTable = readTable(body, PackedRuns.BYTES_PER_RUN);
@@ -77,7 +78,9 @@ public final class StreamDecoder {
     var slot =
         new ExecutedSlot(
             slotIndex,
-            firstIndex, lastIndex, timeMicros,
+            firstIndex,
+            lastIndex,
+            timeMicros,
             effects.eventsBefore(),
             List.of(),
             List.of(),

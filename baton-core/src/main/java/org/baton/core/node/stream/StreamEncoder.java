@@ -122,7 +122,8 @@ final class StreamEncoder {
         body -> {
           body.putLong(log.getFloorPosition()).putLong(slot.getSlotIndex());
           body.putLong(slot.getLastIndex() - slot.getMessageCount() + 1)
-              .putLong(slot.getLastIndex()).putLong(slot.getTimeMicros());
+              .putLong(slot.getLastIndex())
+              .putLong(slot.getTimeMicros());
           body.put((byte) (slot.archivesState() ? 1 : 0))
               .putLong(size.storedBytes())
               .putLong(size.uncompressedBytes())

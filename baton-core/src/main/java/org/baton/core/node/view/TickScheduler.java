@@ -20,7 +20,8 @@ final class TickScheduler {
 
   void submitIfDue(GroupState state, long nowNanos) {
     long intervalNanos = state.deliversTicks() ? findShortestIntervalNanos(state) : Long.MAX_VALUE;
-    if (intervalNanos != Long.MAX_VALUE && nowNanos - nowNanos % intervalNanos > lastPeriodStartNanos) {
+    if (intervalNanos != Long.MAX_VALUE
+        && nowNanos - nowNanos % intervalNanos > lastPeriodStartNanos) {
       lastPeriodStartNanos = nowNanos - nowNanos % intervalNanos;
       log.submit(new Command.Tick());
     }
@@ -30,7 +31,10 @@ final class TickScheduler {
     long shortestNanos = Long.MAX_VALUE;
     for (Peer voter : state.membership().voters()) {
       long intervalNanos =
-          statuses.findLastReport(voter.id()).map(it -> it.report().details().tickIntervalNanos()).orElse(0L);
+          statuses
+              .findLastReport(voter.id())
+              .map(it -> it.report().details().tickIntervalNanos())
+              .orElse(0L);
       if (intervalNanos > 0) {
         shortestNanos = Math.min(shortestNanos, intervalNanos);
       }

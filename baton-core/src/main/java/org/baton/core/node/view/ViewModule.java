@@ -37,7 +37,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   private final Departures departures;
   private final ShutdownCoordinator shutdown;
   private final TickScheduler ticks;
-private final LeaderTask leaderTask;
+  private final LeaderTask leaderTask;
   private long checkpointPeriodIndex = -1;
 
   public ViewModule(ModuleContext context, LocalMember local) {
@@ -55,7 +55,7 @@ private final LeaderTask leaderTask;
     this.departures = new Departures(context);
     this.shutdown = new ShutdownCoordinator(context);
     this.ticks = new TickScheduler(context);
-this.leaderTask = new LeaderTask(context, this::submitCommands);
+    this.leaderTask = new LeaderTask(context, this::submitCommands);
 
     context.subscribe(Group.SERVICE, this);
     context.subscribe(Group.SERVICE, new ArchiveSpaceMonitor(context));
@@ -115,7 +115,7 @@ this.leaderTask = new LeaderTask(context, this::submitCommands);
                   : stableSlots.findMinConsumedSlot(state.membership()),
               ownMembers.getDelegateReport().details().settledEpoch(),
               !liveness.listSilentNodes().isEmpty()));
-ticks.submitIfDue(state, clock.getNanos());
+      ticks.submitIfDue(state, clock.getNanos());
     }
     shutdown.stopIfDrained(state);
     planner.changeView(state, roster);

@@ -1,6 +1,5 @@
 package org.baton.core.storage.record;
 
-import org.baton.spi.codec.Since;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -26,6 +25,7 @@ import org.baton.core.state.MemberSample;
 import org.baton.core.storage.segment.ArchiveReader;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
+import org.baton.spi.codec.Since;
 
 /**
  * An entry of an archive: what the application received for one slot.
@@ -39,8 +39,9 @@ public record ArchivedSlot(
     List<SlotEvent> eventsBefore,
     List<DeliveredRun> runs,
     List<SlotEvent> eventsAfter,
-    Optional<GroupState> state, long timeMicros) {
-private static final Codec<Header> CODEC = Codec.of(Header.class);
+    Optional<GroupState> state,
+    long timeMicros) {
+  private static final Codec<Header> CODEC = Codec.of(Header.class);
 
   private record RunReference(int senderIndex, int blockIndex, int runIndex) {}
 
@@ -49,10 +50,12 @@ private static final Codec<Header> CODEC = Codec.of(Header.class);
       List<Peer> senders,
       List<RunReference> runs,
       List<SlotEvent> eventsAfter,
-      Optional<GroupState> state, @Since(2) long timeMicros) {}
+      Optional<GroupState> state,
+      @Since(2) long timeMicros) {}
 
   static ArchivedSlot of(ExecutedSlot slot, Optional<GroupState> state) {
-    return new ArchivedSlot(slot.getEventsBefore(), slot.getRuns(), slot.getEventsAfter(), state, slot.getTimeMicros());
+    return new ArchivedSlot(
+        slot.getEventsBefore(), slot.getRuns(), slot.getEventsAfter(), state, slot.getTimeMicros());
   }
 
   /** Throws unless {@code entry} has exactly the messages since the preceding one. */
@@ -108,7 +111,8 @@ private static final Codec<Header> CODEC = Codec.of(Header.class);
     } catch (IndexOutOfBoundsException e) {
       throw new MalformedMessageException("a slot refers to a missing sender, block or run", e);
     }
-    return new ArchivedSlot(header.eventsBefore(), runs, header.eventsAfter(), header.state(), header.timeMicros());
+    return new ArchivedSlot(
+        header.eventsBefore(), runs, header.eventsAfter(), header.state(), header.timeMicros());
   }
 
   /** Encodes everything but the blocks. */
@@ -124,7 +128,8 @@ private static final Codec<Header> CODEC = Codec.of(Header.class);
               run.runIndex()));
     }
     List<Peer> senders = List.copyOf(senderIndexes.keySet());
-    return CODEC.encode(new Header(eventsBefore, senders, references, eventsAfter, state, timeMicros));
+    return CODEC.encode(
+        new Header(eventsBefore, senders, references, eventsAfter, state, timeMicros));
   }
 
   boolean isEmpty() {
@@ -161,7 +166,9 @@ private static final Codec<Header> CODEC = Codec.of(Header.class);
     return new ExecutedSlot(
         position.slotIndex(),
         position.lastIndex() - countMessages() + 1,
-        position.lastIndex(), timeMicros, eventsBefore,
+        position.lastIndex(),
+        timeMicros,
+        eventsBefore,
         runs,
         List.of(),
         eventsAfter,
@@ -173,7 +180,12 @@ private static final Codec<Header> CODEC = Codec.of(Header.class);
     eventsBefore.forEach(event -> event.deliverTo(application));
     try (BlockReader reader = new BlockReader()) {
       ExecutedSlot.deliverRuns(
-          runs, previousIndex + 1, previousIndex + countMessages(), timeMicros, application, reader);
+          runs,
+          previousIndex + 1,
+          previousIndex + countMessages(),
+          timeMicros,
+          application,
+          reader);
     }
     eventsAfter.forEach(event -> event.deliverTo(application));
   }

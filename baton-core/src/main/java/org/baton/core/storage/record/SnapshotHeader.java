@@ -1,6 +1,5 @@
 package org.baton.core.storage.record;
 
-import org.baton.spi.codec.Since;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.io.OutputStream;
 import java.util.Map;
 import org.baton.core.state.GroupState;
 import org.baton.spi.codec.Codec;
+import org.baton.spi.codec.Since;
 
 /**
  * The group's part of an archived snapshot. The application's bytes follow it.
@@ -17,7 +17,10 @@ import org.baton.spi.codec.Codec;
  * @param timeMicros the group time
  */
 public record SnapshotHeader(
-    GroupState state, Map<Long, Long> senderSequences, WithheldSwaps withheldSwaps, @Since(2) long timeMicros) {
+    GroupState state,
+    Map<Long, Long> senderSequences,
+    WithheldSwaps withheldSwaps,
+    @Since(2) long timeMicros) {
   private static final Codec<SnapshotHeader> CODEC = Codec.of(SnapshotHeader.class);
 
   /** Precedes the length. Format 2 starts with the length, which is never negative. */

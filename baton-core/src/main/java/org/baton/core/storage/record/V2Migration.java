@@ -68,7 +68,8 @@ final class V2Migration {
 
   static SnapshotHeader decodeSnapshotHeader(byte[] bytes) {
     V2.SnapshotHeader old = Codec.ofFixedLayout(V2.SnapshotHeader.class).decode(bytes);
-    return new SnapshotHeader(toGroupState(old.state()), old.senderSequences(), WithheldSwaps.NONE, 0);
+    return new SnapshotHeader(
+        toGroupState(old.state()), old.senderSequences(), WithheldSwaps.NONE, 0);
   }
 
   static ArchivedSlot decodeSlot(ByteBuffer payload) {
@@ -89,7 +90,8 @@ final class V2Migration {
         mapList(old.eventsBefore(), V2Migration::toEvent),
         runs,
         mapList(old.eventsAfter(), V2Migration::toEvent),
-        old.state().map(V2Migration::toGroupState), 0);
+        old.state().map(V2Migration::toGroupState),
+        0);
   }
 
   private static Block toBlock(V2Block old) {

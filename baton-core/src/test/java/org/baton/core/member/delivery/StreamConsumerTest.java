@@ -84,7 +84,8 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
         START,
         START.state(),
         Map.of(SELF.id(), 1L),
-        Optional.empty(), 0);
+        Optional.empty(),
+        0);
   }
 
   /** On a follower, the protocol thread can terminate before the node thread ends its batch. */

@@ -102,7 +102,9 @@ class MemoryHistoryTest {
       var slot =
           new ExecutedSlot(
               slotIndex,
-              lastIndex - 9, lastIndex, 0,
+              lastIndex - 9,
+              lastIndex,
+              0,
               List.of(),
               List.of(new ExecutedSlot.DeliveredRun(SELF, block, 0)),
               List.of(),

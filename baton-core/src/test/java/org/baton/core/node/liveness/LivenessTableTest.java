@@ -164,7 +164,8 @@ class LivenessTableTest {
             majorityAgeNanos,
             0,
             List.of(new RunningMember(source.id(), 0)),
-            followsPause, 0));
+            followsPause,
+            0));
   }
 
   private long getSubjectSilenceNanos() {

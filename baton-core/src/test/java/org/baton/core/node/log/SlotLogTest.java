@@ -131,7 +131,8 @@ class SlotLogTest {
               RunSequence.EMPTY,
               List.of(),
               1,
-              0, 0));
+              0,
+              0));
     }
     return slots;
   }
