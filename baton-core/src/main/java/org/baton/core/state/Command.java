@@ -17,6 +17,7 @@ import org.baton.spi.codec.Since;
  * See journal/decisions/separate-machines.md.
  */
 public sealed interface Command {
+
   /**
    * Tells whether only one of this command and {@code other} need be in a slot. A repeated command
    * may differ from its predecessor, and list hundreds of members.
@@ -241,6 +242,10 @@ public sealed interface Command {
       return earlier instanceof RecordArchives ? Optional.of(this) : Optional.empty();
     }
   }
+
+  /** Reports the time of its slot to the applications, and changes nothing. */
+  @Since(2)
+  record Tick() implements Command {}
 
   /** A member has taken over its node. This only informs applications and later joiners. */
   record RecordDelegate(long nodeId, long term, long memberId) implements Command {}

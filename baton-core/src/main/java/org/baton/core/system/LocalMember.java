@@ -8,6 +8,7 @@ import org.baton.core.latency.MessageTracer;
 import org.baton.core.platform.Platform;
 import org.baton.core.stack.TurnBudget;
 import org.baton.core.timing.BatchInterval;
+import org.baton.core.timing.GroupClock;
 
 /**
  * What the fixed modules of one member are constructed with.
@@ -26,6 +27,7 @@ public record LocalMember(
     Counters counters,
     TurnBudget turnBudget,
     BatchInterval batchInterval,
+    GroupClock groupClock,
     MessageTracer tracer) {
   public LocalMember(
       Peer self, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
@@ -38,12 +40,22 @@ public record LocalMember(
         counters,
         new TurnBudget(platform::nanoTime),
         new BatchInterval(),
+        new GroupClock(platform::nanoTime, platform::getEpochMicros),
         new MessageTracer(self.id(), platform::nanoTime, platform::getEpochMicros));
   }
 
   public LocalMember withSelf(Peer newSelf) {
     return new LocalMember(
-        newSelf, member, config, hasState, platform, counters, turnBudget, batchInterval, tracer);
+        newSelf,
+        member,
+        config,
+        hasState,
+        platform,
+        counters,
+        turnBudget,
+        batchInterval,
+        groupClock,
+        tracer);
   }
 
   /** Runs on the delivery thread. */

@@ -12,6 +12,7 @@ public final class EventSlots {
         slotIndex,
         10 * slotIndex + 1,
         10 * slotIndex,
+        0,
         events,
         List.of(),
         List.of(),

@@ -23,6 +23,7 @@ import org.baton.core.member.transfer.SnapshotDelay;
 import org.baton.core.member.transfer.SnapshotPort;
 import org.baton.core.member.transfer.SnapshotPosition;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.timing.TickInterval;
 import org.jspecify.annotations.Nullable;
 
 /** Runs every callback of the application, in order, on the delivery executor. Thread-safe. */
@@ -58,6 +59,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   private final Peer self;
   private final Application application;
+  private final long tickIntervalNanos;
   private final Executor executor;
   private final SnapshotDelay snapshotDelay;
   private final Observer observer;
@@ -95,6 +97,8 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
     this.backlog = new SlotBacklog(self, this::wakeIfIdle);
 
     this.application = application;
+    this.tickIntervalNanos =
+        application.getTickInterval().map(TickInterval::toValidNanos).orElse(0L);
     this.executor = executor;
     this.snapshotDelay = snapshotDelay;
     this.observer = observer;
@@ -122,6 +126,11 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   public void setActivityListener(ActivityListener listener) {
     activityListener = listener;
+  }
+
+  /** Returns {@link Application#getTickInterval}, or 0. */
+  public long getTickIntervalNanos() {
+    return tickIntervalNanos;
   }
 
   public SlotBacklog getBacklog() {
@@ -407,6 +416,13 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
     public void onSwap(SwapRecord swap) {
       if (!dropIfStopped()) {
         application.onSwap(swap);
+      }
+    }
+
+    @Override
+    public void onTick(long timestampMicros) {
+      if (!dropIfStopped()) {
+        application.onTick(timestampMicros);
       }
     }
 

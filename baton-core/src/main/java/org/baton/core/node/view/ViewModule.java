@@ -36,6 +36,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   private final OrderingSuspension suspension;
   private final Departures departures;
   private final ShutdownCoordinator shutdown;
+  private final TickScheduler ticks;
   private final LeaderTask leaderTask;
   private long checkpointPeriodIndex = -1;
 
@@ -53,6 +54,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
     this.suspension = new OrderingSuspension(context);
     this.departures = new Departures(context);
     this.shutdown = new ShutdownCoordinator(context);
+    this.ticks = new TickScheduler(context);
     this.leaderTask = new LeaderTask(context, this::submitCommands);
 
     context.subscribe(Group.SERVICE, this);
@@ -113,6 +115,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
                   : stableSlots.findMinConsumedSlot(state.membership()),
               ownMembers.getDelegateReport().details().settledEpoch(),
               !liveness.listSilentNodes().isEmpty()));
+      ticks.submitIfDue(state, clock.getNanos());
     }
     shutdown.stopIfDrained(state);
     planner.changeView(state, roster);
