@@ -133,7 +133,7 @@ public record ArchivedSlot(
   }
 
   public ArchivedSlot withoutRuns() {
-    return new ArchivedSlot(eventsBefore, List.of(), eventsAfter, state);
+    return new ArchivedSlot(eventsBefore, List.of(), eventsAfter, state, timeMicros);
   }
 
   boolean isEmpty() {
