@@ -158,7 +158,8 @@ public final class NodeCache {
 
   /**
    * Copies the content of the first archived slot after {@code afterSlot} to the buffer that {@code
-   * allocator} returns for its size. Returns that slot's index, or 0 if the ring has no intact copy.
+   * allocator} returns for its size. Returns that slot's index, or 0 if the ring has no intact
+   * copy.
    */
   public long tryRead(long afterSlot, IntFunction<ByteBuffer> allocator) {
     Batch batch = readBatch;

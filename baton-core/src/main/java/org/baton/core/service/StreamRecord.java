@@ -74,10 +74,7 @@ public sealed interface StreamRecord {
    *
    * @param consumedSlot see {@link Command.Checkpoint#consumedSlot}
    */
-  record Status(
-      boolean throttled,
-      List<ArchiveMember> archiveMembers,
-      long consumedSlot)
+  record Status(boolean throttled, List<ArchiveMember> archiveMembers, long consumedSlot)
       implements Notice {
     public static final Status INITIAL = new Status(false, List.of(), 0);
   }

@@ -8,13 +8,13 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
-import org.baton.core.member.history.CatchUpPort;
 import org.baton.core.member.history.CachedSlots;
+import org.baton.core.member.history.CatchUpPort;
 import org.baton.core.member.history.FetchedSlot;
-import org.baton.core.system.Counters;
 import org.baton.core.member.transfer.SnapshotPosition;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.ArchivePosition;
+import org.baton.core.system.Counters;
 import org.jspecify.annotations.Nullable;
 
 /**

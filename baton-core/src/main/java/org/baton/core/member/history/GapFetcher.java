@@ -1,17 +1,11 @@
 package org.baton.core.member.history;
 
-import io.netty.buffer.ByteBufAllocator;
-import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.memory.NodeCache;
 import org.baton.core.state.Generation;
-import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.Backoff;
@@ -24,8 +18,8 @@ import org.slf4j.Logger;
 
 /**
  * Obtains the gap in this member's backlog, through the {@link HistoryProxy} if the node has other
- * members. It retries for as long as the member runs, because the
- * group may need its vote, and evicts it once its application has consumed nothing for too long.
+ * members. It retries for as long as the member runs, because the group may need its vote, and
+ * evicts it once its application has consumed nothing for too long.
  */
 final class GapFetcher {
   private static final Logger LOG = PlainTextLogger.getLogger(GapFetcher.class);

@@ -14,10 +14,10 @@ import org.baton.core.timing.Backoff;
 import org.baton.core.timing.TimingConfig;
 
 /**
- * Fills the {@link NodeCache} for all members of the node that have a gap, so that each slot crosses
- * the host's link and is decompressed once. The first of those members does that, which is the
- * delegate only if it is the only one. It serves the lowest position first, and lets the others wait
- * for that member. They therefore converge, and stay within the cache's size of each other.
+ * Fills the {@link NodeCache} for all members of the node that have a gap, so that each slot
+ * crosses the host's link and is decompressed once. The first of those members does that, which is
+ * the delegate only if it is the only one. It serves the lowest position first, and lets the others
+ * wait for that member. They therefore converge, and stay within the cache's size of each other.
  */
 final class HistoryProxy {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;

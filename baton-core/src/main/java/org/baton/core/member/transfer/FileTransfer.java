@@ -8,8 +8,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -148,8 +146,7 @@ public final class FileTransfer<F> {
   /** A receiver that has crashed, or whose release was lost, soon stops counting. */
   private boolean canStartExport() {
     long minNanos = clock.getNanos() - TimingConfig.DEFAULT.getStallTimeoutNanos();
-    return exports.stream().filter(it -> it.requestedNanos > minNanos).count()
-        < maxUploadCount;
+    return exports.stream().filter(it -> it.requestedNanos > minNanos).count() < maxUploadCount;
   }
 
   private @Nullable Export tryStartExport(Peer receiver, ContentKey.File key) {

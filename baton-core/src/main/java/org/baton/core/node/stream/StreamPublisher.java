@@ -9,10 +9,8 @@ import org.baton.core.memory.MemberSlot;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Flow;
 import org.baton.core.service.Group;
-import org.baton.core.service.MemberReport;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.service.NodeStream;
-import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
@@ -127,9 +125,7 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
     }
     if (isStatusDue) {
       isStatusDue = false;
-      records.add(
-          new StreamRecord.Status(
-              throttled, archives.describeMembers(), consumedSlot));
+      records.add(new StreamRecord.Status(throttled, archives.describeMembers(), consumedSlot));
     }
     records.addAll(closingRecords);
     closingRecords.clear();
