@@ -50,7 +50,7 @@ final class EntryWorker {
           try {
             task.run();
           } catch (IOException | RuntimeException | OutOfMemoryError e) {
-            LOG.debug("cannot process entries of the history", e);
+            LOG.warn("cannot process entries of the history", e);
           }
           handOver(entries, protocolExecutor, () -> onFinished.accept(entries));
         });
