@@ -10,6 +10,7 @@ import select
 import socket
 import struct
 import time
+import unicodedata
 from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
@@ -18,6 +19,8 @@ from typing import NamedTuple, Self
 
 PROTOCOL_VERSION = 4
 MAX_MESSAGE_BYTES = 1 << 20
+MAX_NAME_BYTES = 64
+MAX_NUMBER = (1 << 63) - 1
 
 _HEADER = struct.Struct(">IB")
 _MESSAGE_FIELDS = struct.Struct(">QQQQQI")
@@ -26,6 +29,8 @@ _U64 = struct.Struct(">Q")
 _CHUNK_BYTES = 256 << 10
 # A message takes this many bytes of the member's send buffer, beside its payload.
 _SEND_OVERHEAD_BYTES = 4
+# A name adds this many bytes to that, beside its own.
+_NAME_OVERHEAD_BYTES = 9
 _MAX_UNANSWERED_REQUESTS = 1024
 _REPORT_INTERVAL_SECONDS = 0.05
 
@@ -42,6 +47,10 @@ class _FrameType(IntEnum):
     SNAPSHOT_CAPTURED = 9
     RESTORED = 10
     CONSUMED = 11
+    OPEN_NAME = 24
+    SEND_NAMED = 25
+    RETIRE_NAME = 26
+    DISCARD_REFUSED = 27
     ERROR = 64
     WELCOME = 65
     MESSAGE = 66
@@ -56,6 +65,9 @@ class _FrameType(IntEnum):
     RESTART = 75
     TERMINATED = 76
     CALL_FAILED = 77
+    NAME_OPENED = 96
+    NAME_ACCEPTED = 97
+    NAME_CLOSED = 98
 
 
 # Each of these frames answers one request.
@@ -76,6 +88,10 @@ class BatonError(Exception):
 
 class UnhandledRefusalError(RuntimeError):
     """A send would take the id of a refused one. Nothing was sent, and the connection continues."""
+
+
+class NameNotOpenError(RuntimeError):
+    """The name is not open on this connection. Nothing was sent, and the connection continues."""
 
 
 class Peer(NamedTuple):
@@ -112,7 +128,7 @@ class View(NamedTuple):
 
 
 class Accepted(NamedTuple):
-    """Every send up to `sequence` is accepted."""
+    """Every send_message up to `sequence` is accepted. Names have events of their own."""
 
     sequence: int
 
@@ -122,6 +138,30 @@ class Refused(NamedTuple):
 
     sequences: range
     reason: str
+
+
+class NameOpened(NamedTuple):
+    """This connection owns `name`. No earlier owner's message follows `last_number`."""
+
+    name: str
+    last_number: int
+
+
+class NameAccepted(NamedTuple):
+    """Every send of `name` up to `number` is accepted, or is a repetition."""
+
+    name: str
+    number: int
+
+
+class NameClosed(NamedTuple):
+    """This connection does not own `name`. With `is_end_known`, no later send is delivered."""
+
+    name: str
+    accepted_number: int
+    is_end_known: bool
+    reason: str
+    detail: str
 
 
 class Resolved(NamedTuple):
@@ -171,7 +211,8 @@ class Terminated(NamedTuple):
 
 Delivery = Message | View | SnapshotRequest | Restore | Restart | Terminated
 Reply = Accepted | Refused | Resolved | Status | CallFailed
-Event = Delivery | Reply
+NameEvent = NameOpened | NameAccepted | NameClosed
+Event = Delivery | Reply | NameEvent
 
 
 class _FieldReader:
@@ -205,6 +246,17 @@ class _FieldReader:
 def _encode_string(text: str) -> bytes:
     encoded = text.encode()
     return _U32.pack(len(encoded)) + encoded
+
+
+def _encode_name(name: str) -> bytes:
+    for character in name:
+        if unicodedata.category(character) in ("Cc", "Cs") or character == "\ufffd":
+            raise ValueError(
+                f"name has the control character or invalid code point U+{ord(character):04X}"
+            )
+    if not 0 < len(name.encode()) <= MAX_NAME_BYTES:
+        raise ValueError(f"name has {len(name.encode())} bytes, expected 1 to {MAX_NAME_BYTES}")
+    return _encode_string(name)
 
 
 def _encode_frame(frame_type: _FrameType, body: bytes) -> bytes:
@@ -377,8 +429,11 @@ class Member:
         self._last_sequence = 0
         # The size of all sends up to each sequence number, from the last accepted one.
         self._cumulative_bytes = {0: 0}
-        # The payload of each pending or refused send, by its sequence number.
-        self._payloads: dict[int, bytes] = {}
+        # The frame type and the content of each pending or refused send, by its sequence number.
+        self._sends: dict[int, tuple[_FrameType, bytes]] = {}
+        # The encoding of each open name.
+        self._open_names: dict[str, bytes] = {}
+        self._has_opened_name = False
         # Below this bound, a sequence number after the last one still names a refused send.
         self._refused_end = 0
         self._last_refusal: Event | None = None
@@ -453,8 +508,10 @@ class Member:
             self._connection.update_depth = 0
         return event
 
-    def has_capacity(self, payload_bytes: int) -> bool:
-        """Tell whether a send of `payload_bytes` fits into the send buffer."""
+    def has_capacity(self, payload_bytes: int, name: str = "") -> bool:
+        """Tell whether a send of `payload_bytes`, perhaps under `name`, fits into the buffer."""
+        if name:
+            payload_bytes += _NAME_OVERHEAD_BYTES + len(name.encode())
         totals = self._cumulative_bytes
         pending_bytes = totals[self._last_sequence] - totals[self._accepted_sequence]
         return pending_bytes + payload_bytes + _SEND_OVERHEAD_BYTES <= self._buffer_bytes
@@ -469,33 +526,37 @@ class Member:
         After Refused, a send of the first refused payload is its repetition, and has its id. Any
         other raises UnhandledRefusalError, until all are repeated or discard_refused is called.
         """
-        if len(payload) > MAX_MESSAGE_BYTES:
-            raise ValueError(f"payload has {len(payload)} bytes; the limit is {MAX_MESSAGE_BYTES}")
-        size = len(payload) + _SEND_OVERHEAD_BYTES
         content = b"" + payload  # Raises a TypeError before the update.
-        self._connection.begin_update()
-        sequence = 0
-        while sequence != self._last_sequence + 1:  # Repeats if a signal handler has sent.
-            sequence = self._last_sequence + 1
-            frame = _encode_frame(_FrameType.SEND, _U64.pack(sequence) + content)
-        if sequence < self._refused_end and self._payloads[sequence] != content:
-            self._connection.end_update()
-            raise UnhandledRefusalError(
-                f"send {sequence} was refused: repeat its payload, or call discard_refused, first"
-            )
-        self._payloads[sequence] = content
-        self._cumulative_bytes[sequence] = self._cumulative_bytes[sequence - 1] + size
-        self._last_sequence = sequence
-        self._connection.output += frame
-        self._connection.end_update()
-        if flush or self._connection.is_output_full():
-            self._connection.flush()
+        sequence = self._queue_send(_FrameType.SEND, content, len(content), 0, flush)
         return MessageId(self.peer.id, sequence)
+
+    def open_name(self, name: str) -> None:
+        """Become the owner of `name`. The result is a NameOpened, NameClosed or Refused event."""
+        self._queue_name_request(_FrameType.OPEN_NAME, name, _encode_name(name))
+
+    def send_named(self, name: str, number: int, payload: bytes, *, flush: bool = True) -> None:
+        """Like send_message, under an open name. Its numbers increase, and may have gaps.
+
+        The result is a NameAccepted, NameClosed or Refused event. A number that is not above all
+        earlier ones is a repetition: it is confirmed, and not delivered.
+        """
+        encoded_name = self._get_open_name(name)
+        if not 0 < number <= MAX_NUMBER:
+            raise ValueError(f"number is {number}, expected 1 to {MAX_NUMBER}")
+        content = _U64.pack(number) + encoded_name + payload
+        name_bytes = _NAME_OVERHEAD_BYTES + len(encoded_name) - _U32.size
+        self._queue_send(_FrameType.SEND_NAMED, content, len(payload), name_bytes, flush)
+
+    def retire_name(self, name: str) -> None:
+        """Make the group forget an open name. The result is a NameClosed or Refused event."""
+        self._queue_name_request(_FrameType.RETIRE_NAME, name, self._get_open_name(name))
 
     def discard_refused(self, refusal: Refused) -> None:
         """Give up the sends of `refusal` that were not repeated. Later sends take their ids."""
         if refusal is self._last_refusal:  # Otherwise a later refusal has yet to be handled.
             self._refused_end = 0
+            if self._has_opened_name:
+                self._connection.write_frame(_FrameType.DISCARD_REFUSED, b"")
 
     def get_pending_ids(self) -> list[MessageId]:
         """Return the sends without a result. Once the connection has ended, they are unknown."""
@@ -543,6 +604,43 @@ class Member:
     def close(self) -> None:
         """Disconnect. The member leaves the group."""
         self._socket.close()
+
+    def _get_open_name(self, name: str) -> bytes:
+        encoded_name = self._open_names.get(name)
+        if encoded_name is None:
+            raise NameNotOpenError(f"{name!r} has had no NameOpened event, or has been closed")
+        return encoded_name
+
+    def _queue_name_request(self, frame_type: _FrameType, name: str, encoded_name: bytes) -> None:
+        name_bytes = _NAME_OVERHEAD_BYTES + len(encoded_name) - _U32.size
+        self._queue_send(frame_type, encoded_name, 0, name_bytes, True)
+
+    def _queue_send(
+        self, frame_type: _FrameType, content: bytes, payload_bytes: int, name_bytes: int, flush: bool
+    ) -> int:
+        """Queue a frame that takes a sequence number, and return that."""
+        if payload_bytes > MAX_MESSAGE_BYTES:
+            raise ValueError(f"payload has {payload_bytes} bytes; the limit is {MAX_MESSAGE_BYTES}")
+        size = payload_bytes + name_bytes + _SEND_OVERHEAD_BYTES
+        send = frame_type, content
+        self._connection.begin_update()
+        sequence = 0
+        while sequence != self._last_sequence + 1:  # Repeats if a signal handler has sent.
+            sequence = self._last_sequence + 1
+            frame = _encode_frame(frame_type, _U64.pack(sequence) + content)
+        if sequence < self._refused_end and self._sends[sequence] != send:
+            self._connection.end_update()
+            raise UnhandledRefusalError(
+                f"send {sequence} was refused: repeat its payload, or call discard_refused, first"
+            )
+        self._sends[sequence] = send
+        self._cumulative_bytes[sequence] = self._cumulative_bytes[sequence - 1] + size
+        self._last_sequence = sequence
+        self._connection.output += frame
+        self._connection.end_update()
+        if flush or self._connection.is_output_full():
+            self._connection.flush()
+        return sequence
 
     def _exchange_hello(self, group: str, has_state: bool) -> _FieldReader:
         hello = _U32.pack(PROTOCOL_VERSION) + _encode_string(group) + bytes([has_state])
@@ -600,6 +698,18 @@ class Member:
                 return Status(fields.read_bool(), fields.read_u64(), fields.read_u64())
             case _FrameType.CALL_FAILED:
                 return CallFailed(fields.read_u64(), fields.read_string(), fields.read_string())
+            case _FrameType.NAME_OPENED:
+                opened = NameOpened(fields.read_string(), fields.read_u64())
+                self._open_names[opened.name] = _encode_string(opened.name)
+                self._has_opened_name = True
+                return opened
+            case _FrameType.NAME_ACCEPTED:
+                return NameAccepted(fields.read_string(), fields.read_u64())
+            case _FrameType.NAME_CLOSED:
+                name, number, is_known = fields.read_string(), fields.read_u64(), fields.read_bool()
+                self._open_names.pop(name, None)
+                reason, detail = fields.read_string(), fields.read_string()
+                return NameClosed(name, number, is_known, reason, detail)
             case _FrameType.RESTORE_END:
                 chunks, self._restore_chunks = self._restore_chunks, []
                 self._acknowledgement = _FrameType.RESTORED, b""
@@ -616,7 +726,7 @@ class Member:
         self._unreported_bounds = previous_sequence + 1, last_sequence + 1
         self._accepted_sequence = last_sequence
         for sequence in range(previous_sequence, last_sequence):
-            del self._cumulative_bytes[sequence], self._payloads[sequence + 1]
+            del self._cumulative_bytes[sequence], self._sends[sequence + 1]
         return Accepted(last_sequence)
 
 

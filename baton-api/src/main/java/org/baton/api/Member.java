@@ -1,5 +1,6 @@
 package org.baton.api;
 
+import java.util.Map;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,19 @@ public interface Member extends AutoCloseable {
    * Refusal#BACKPRESSURE}. Returns false if {@code timeout} elapses first.
    */
   boolean awaitCapacity(int payloadBytes, Duration timeout) throws InterruptedException;
+
+  /**
+   * Makes this member the owner of {@code name}, and fences its earlier owner. The future completes
+   * once that is durable, and no further message of an earlier owner can be delivered. It fails
+   * with a {@link NameException}.
+   *
+   * @throws IllegalArgumentException unless {@code name} has 1 to {@link
+   *     NamedSender#MAX_NAME_BYTES} bytes of UTF-8, and no control character
+   */
+  CompletableFuture<NamedSender> openSender(String name);
+
+  /** Returns the last accepted number of each name in the group, sorted by name. */
+  Map<String, Long> getSenderNames();
 
   /** Resolves a {@link SendResult.Unknown} of an earlier incarnation. */
   Resolution resolve(MessageId id);

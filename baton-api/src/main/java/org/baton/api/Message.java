@@ -9,7 +9,7 @@ public interface Message {
 
   Peer sender();
 
-  /** The sender's own sequence number, counted from 1. */
+  /** The sender's own sequence number, counted from 1. It has gaps if the sender uses names. */
   long sequence();
 
   /** The name under which the message was sent, or an empty string. */

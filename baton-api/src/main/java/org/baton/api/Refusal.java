@@ -18,7 +18,14 @@ public enum Refusal {
   /** The member has not finished joining. */
   NOT_JOINED(-4),
   /** The member is leaving, its group is shutting down, or it has terminated. */
-  TERMINATED(-5);
+  TERMINATED(-5),
+  /** Only for a {@link NamedSender}: its name has a newer owner, or is retired. */
+  FENCED(-6),
+  /**
+   * Only for a {@link NamedSender}: a lower number was refused and not sent again, or this sender
+   * has skipped the number.
+   */
+  OUT_OF_ORDER(-7);
 
   private final long code;
 

@@ -1,5 +1,6 @@
 package org.baton.socket;
 
+import org.baton.api.NamedSender;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -14,8 +15,8 @@ record Frame(FrameType type, ByteBuffer body) {
   /** The body's length in 4 bytes, then the type. */
   static final int HEADER_BYTES = 5;
 
-  /** The body of the largest {@link FrameType#SEND}. */
-  static final int MAX_CLIENT_BODY_BYTES = Long.BYTES + Member.MAX_MESSAGE_BYTES;
+  /** The body of the largest {@link FrameType#SEND_NAMED}. */
+  static final int MAX_CLIENT_BODY_BYTES = 2 * Long.BYTES + Integer.BYTES + NamedSender.MAX_NAME_BYTES + Member.MAX_MESSAGE_BYTES;
 
   /** Returns null if {@code input} ends between two frames. */
   static @Nullable Frame readFrom(InputStream input, int maxBodyBytes) throws IOException {

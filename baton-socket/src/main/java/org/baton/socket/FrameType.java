@@ -15,6 +15,10 @@ enum FrameType {
   SNAPSHOT_CAPTURED(9),
   RESTORED(10),
   CONSUMED(11),
+  OPEN_NAME(24),
+  SEND_NAMED(25),
+  RETIRE_NAME(26),
+  DISCARD_REFUSED(27),
 
   ERROR(64),
   WELCOME(65),
@@ -29,7 +33,10 @@ enum FrameType {
   RESTORE_END(74),
   RESTART(75),
   TERMINATED(76),
-  CALL_FAILED(77);
+  CALL_FAILED(77),
+  NAME_OPENED(96),
+  NAME_ACCEPTED(97),
+  NAME_CLOSED(98);
 
   private static final FrameType[] VALUES = values();
 

@@ -4,9 +4,7 @@ import java.net.ProtocolException;
 import org.baton.api.Member;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
-import org.baton.api.Refusal;
 import org.baton.core.assembly.ManagedMember;
-import org.baton.core.member.send.PipelinedSender;
 
 /** Turns a client's frames into calls of its member. It never waits for the client or the group. */
 final class RequestHandler {
@@ -14,11 +12,7 @@ final class RequestHandler {
   private final FrameWriter output;
   private final SnapshotRequests snapshots;
   private final ClientProgress progress;
-  private final PipelinedSender sender;
-  private long nextSequence = 1;
-
-  /** {@code nextSequence} was refused, and the client has not used it again. */
-  private boolean refused;
+  private final SendRequests sends;
 
   RequestHandler(
       ManagedMember member,
@@ -29,13 +23,17 @@ final class RequestHandler {
     this.output = output;
     this.snapshots = snapshots;
     this.progress = progress;
-    sender =
-        member.createPipelinedSender(() -> output.reportAccepted(member.getAcceptedSequence()));
+    Runnable onAccepted = () -> output.reportAccepted(member.getAcceptedSequence());
+    sends = new SendRequests(member.createPipelinedSender(onAccepted), output);
   }
 
   void onFrame(Frame frame) throws ProtocolException {
     switch (frame.type()) {
-      case SEND -> onSend(frame);
+      case SEND -> sends.onSend(frame);
+      case SEND_NAMED -> sends.onNamedSend(frame);
+      case OPEN_NAME -> sends.onOpenName(frame);
+      case RETIRE_NAME -> sends.onRetireName(frame);
+      case DISCARD_REFUSED -> sends.onDiscardRefused(frame);
       case RESOLVE -> onResolve(frame);
       case GET_STATUS -> onGetStatus(frame);
       case SNAPSHOT_CHUNK -> snapshots.onChunk(frame);
@@ -46,30 +44,6 @@ final class RequestHandler {
       case RESTORED -> snapshots.onRestored(frame);
       case CONSUMED -> progress.onConsumed(frame);
       default -> throw new ProtocolException(frame.type() + " is not a request");
-    }
-  }
-
-  /**
-   * A refusal also covers the sends that the client has pipelined behind it. Otherwise they could
-   * overtake the refused message, and would get other ids than the client has recorded.
-   */
-  private void onSend(Frame frame) throws ProtocolException {
-    long sequence = frame.getLong();
-    if (refused && sequence > nextSequence) {
-      return;
-    }
-    if (sequence != nextSequence) {
-      throw new ProtocolException("SEND has sequence " + sequence + ", expected " + nextSequence);
-    }
-    long result = sender.offer(frame.body());
-    if (result < 0) {
-      Refusal reason = Refusal.fromCode(result);
-      refused = true;
-      output.addReply(
-          new FrameBuilder(FrameType.REFUSED).putLong(sequence).putString(reason.name()));
-    } else {
-      refused = false;
-      nextSequence++;
     }
   }
 

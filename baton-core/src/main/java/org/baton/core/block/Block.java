@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * offset  size    field
  *      0     4    CRC32C of all following bytes
- *      4     4    compression of the messages: 0 none, 1 an LZ4 block, 2 a Zstandard frame
+ *      4     2    1 if the run headers are tagged, which needs feature level 2; otherwise 0
+ *      6     2    compression of the messages: 0 none, 1 an LZ4 block, 2 a Zstandard frame
  *      8     8    writer id
  *     16     8    sequence in the writer's lane
  *     24     4    run count
  *     28    32    per run: sender id (8), first sequence (8), message count (4), byte count (4),
- *                 timestamp in microseconds since 1970 (8)
+ *                 timestamp in microseconds since 1970 (8); if tagged, also the {@linkplain
+ *                 NamedRuns tag} (8) and the last message's number (8)
  *    ...          per run, per message: length (4), payload
  * </pre>
  *
@@ -36,12 +38,14 @@ public final class Block {
   /** An estimate of the objects that a retained block keeps on the heap. */
   public static final long HEAP_BYTES = 1024;
 
-  private static final int COMPRESSION_OFFSET = 4;
+  private static final int TAGGED_OFFSET = 4;
+  private static final int COMPRESSION_OFFSET = 6;
   private static final int WRITER_OFFSET = 8;
   private static final int SEQUENCE_OFFSET = 16;
   private static final int RUN_COUNT_OFFSET = 24;
   private static final int HEADER_BYTES = 28;
   private static final int RUN_HEADER_BYTES = 32;
+  private static final int TAG_BYTES = 16;
   private static final int RUN_BYTE_COUNT_OFFSET = 20;
   private static final int RUN_TIMESTAMP_OFFSET = 24;
   private static final Compression[] COMPRESSIONS = Compression.values();
@@ -70,17 +74,17 @@ public final class Block {
 
     @Override
     public long getSenderId(int runIndex) {
-      return bytes.getLong(getRunHeaderOffset(runIndex));
+      return bytes.getLong(getRunHeaderOffset(bytes, runIndex));
     }
 
     @Override
     public long getTimestampMicros(int runIndex) {
-      return bytes.getLong(getRunHeaderOffset(runIndex) + RUN_TIMESTAMP_OFFSET);
+      return bytes.getLong(getRunHeaderOffset(bytes, runIndex) + RUN_TIMESTAMP_OFFSET);
     }
 
     @Override
     public int getByteCount(int runIndex) {
-      return bytes.getInt(getRunHeaderOffset(runIndex) + RUN_BYTE_COUNT_OFFSET);
+      return bytes.getInt(getRunHeaderOffset(bytes, runIndex) + RUN_BYTE_COUNT_OFFSET);
     }
   }
 
@@ -88,6 +92,7 @@ public final class Block {
   private final ByteBuf bytes;
   private final ByteBuffer view;
   private final Compression compression;
+  private final int runHeaderBytes;
 
   /** Where each run starts in the uncompressed messages, followed by where the last one ends. */
   private final int[] runOffsets;
@@ -102,7 +107,8 @@ public final class Block {
     this.bytes = bytes;
     this.view = view;
     this.id = new BlockId(view.getLong(WRITER_OFFSET), view.getLong(SEQUENCE_OFFSET));
-    this.compression = COMPRESSIONS[view.getInt(COMPRESSION_OFFSET)];
+    this.compression = COMPRESSIONS[view.getShort(COMPRESSION_OFFSET)];
+    this.runHeaderBytes = getRunHeaderBytes(view.getShort(TAGGED_OFFSET) != 0);
     this.runOffsets = new int[view.getInt(RUN_COUNT_OFFSET) + 1];
     long messageBytes = 0;
     for (int i = 1; i < runOffsets.length; i++) {
@@ -121,8 +127,14 @@ public final class Block {
   /** Creates the block in which runs travel to their writer. Its lane sequence is 0. */
   public static Block wrap(
       long nodeId, List<SealedRun> runs, long timestampMicros, ByteBufAllocator allocator) {
-    int contentBytes = runs.stream().mapToInt(run -> RUN_HEADER_BYTES + run.getByteCount()).sum();
-    ByteBuf bytes = writeHeader(new BlockId(nodeId, 0), runs.size(), contentBytes, allocator);
+    boolean isTagged = false;
+    int messageBytes = 0;
+    for (SealedRun run : runs) {
+      isTagged |= run.getTag() != NamedRuns.UNNAMED;
+      messageBytes += run.getByteCount();
+    }
+    ByteBuf bytes =
+        writeHeader(new BlockId(nodeId, 0), isTagged, runs.size(), messageBytes, allocator);
     for (SealedRun run : runs) {
       new RunHeader(
               run.getSenderId(),
@@ -131,6 +143,9 @@ public final class Block {
               run.getByteCount(),
               timestampMicros)
           .writeTo(bytes);
+      if (isTagged) {
+        bytes.writeLong(run.getTag()).writeLong(run.findLastNumber());
+      }
     }
     runs.forEach(run -> bytes.writeBytes(run.getMessages()));
     return seal(bytes);
@@ -139,14 +154,16 @@ public final class Block {
   /** Creates a block with all runs of the uncompressed {@code parts}, in order. */
   public static Block merge(BlockId id, List<Block> parts, ByteBufAllocator allocator) {
     int runCount = 0;
-    int contentBytes = 0;
+    int messageBytes = 0;
+    boolean isTagged = false;
     for (Block part : parts) {
       runCount += part.getRunCount();
-      contentBytes += part.getByteCount() - HEADER_BYTES;
+      messageBytes += part.getMessageBytes();
+      isTagged |= part.isTagged();
     }
-    ByteBuf bytes = writeHeader(id, runCount, contentBytes, allocator);
+    ByteBuf bytes = writeHeader(id, isTagged, runCount, messageBytes, allocator);
     for (Block part : parts) {
-      part.copyRange(HEADER_BYTES, part.getMessagesOffset(), bytes);
+      part.copyRunHeaders(isTagged, bytes);
     }
     for (Block part : parts) {
       part.copyRange(part.getMessagesOffset(), part.getByteCount(), bytes);
@@ -157,10 +174,9 @@ public final class Block {
   /** Creates a block on the heap from {@code messages}, which have {@code compression} already. */
   public static Block assemble(
       BlockId id, List<RunHeader> runs, Compression compression, ByteBuffer messages) {
-    int contentBytes = runs.size() * RUN_HEADER_BYTES + messages.remaining();
-    ByteBuf bytes = writeHeader(id, runs.size(), contentBytes, HEAP_ALLOCATOR);
+    ByteBuf bytes = writeHeader(id, false, runs.size(), messages.remaining(), HEAP_ALLOCATOR);
     runs.forEach(run -> run.writeTo(bytes));
-    return seal(bytes.setInt(COMPRESSION_OFFSET, compression.ordinal()).writeBytes(messages));
+    return seal(bytes.setShort(COMPRESSION_OFFSET, compression.ordinal()).writeBytes(messages));
   }
 
   /** Reads a block's id without verifying the block. */
@@ -173,7 +189,7 @@ public final class Block {
 
   /** Tells whether a result of {@link #sliceBytes} is compressed, without verifying it. */
   static boolean peekIsCompressed(ByteBuffer bytes) {
-    return bytes.getInt(bytes.position() + COMPRESSION_OFFSET) != Compression.NONE.ordinal();
+    return bytes.getShort(bytes.position() + COMPRESSION_OFFSET) != Compression.NONE.ordinal();
   }
 
   /** Verifies a received block, and retains {@code bytes}. */
@@ -183,14 +199,16 @@ public final class Block {
     if (view.getInt(0) != computeChecksum(view)) {
       throw new MalformedMessageException(peekId(bytes) + " has a wrong checksum");
     }
-    int compression = view.getInt(COMPRESSION_OFFSET);
+    int compression = view.getShort(COMPRESSION_OFFSET);
     int runCount = view.getInt(RUN_COUNT_OFFSET);
-    if (compression < 0
+    int tagged = view.getShort(TAGGED_OFFSET);
+    if ((tagged & ~1) != 0
+        || compression < 0
         || compression >= COMPRESSIONS.length
         || runCount < 0
-        || runCount > (view.limit() - HEADER_BYTES) / RUN_HEADER_BYTES) {
+        || runCount > (view.limit() - HEADER_BYTES) / getRunHeaderBytes(tagged != 0)) {
       throw new MalformedMessageException(
-          peekId(bytes) + " has compression " + compression + " and " + runCount + " runs");
+          peekId(bytes) + " has compression " + view.getInt(TAGGED_OFFSET) + " and " + runCount + " runs");
     }
     Block block = new Block(bytes, view);
     bytes.retain();
@@ -246,7 +264,7 @@ public final class Block {
     }
     target
         .put(0, view, 0, getMessagesOffset())
-        .putInt(COMPRESSION_OFFSET, Compression.NONE.ordinal());
+        .putShort(COMPRESSION_OFFSET, (short) Compression.NONE.ordinal());
     Compressors.decompress(
         compression, sliceMessages(), target.slice(getMessagesOffset(), getMessageBytes()));
     target.putInt(0, computeChecksum(target));
@@ -267,7 +285,7 @@ public final class Block {
       int byteCount = getMessagesOffset() + scratch.readableBytes();
       ByteBuf copy = allocator.buffer(byteCount, byteCount);
       copyRange(0, getMessagesOffset(), copy);
-      return seal(copy.setInt(COMPRESSION_OFFSET, algorithm.ordinal()).writeBytes(scratch));
+      return seal(copy.setShort(COMPRESSION_OFFSET, algorithm.ordinal()).writeBytes(scratch));
     } finally {
       scratch.release();
     }
@@ -332,6 +350,26 @@ public final class Block {
 
   public int getMessageCount(int runIndex) {
     return view.getInt(getRunHeaderOffset(runIndex) + 16);
+  }
+
+  /** See {@link NamedRuns}. */
+  public long getTag(int runIndex) {
+    return isTagged() ? peekTag(view, runIndex) : NamedRuns.UNNAMED;
+  }
+
+  /** Returns the number of a named run's last message. */
+  public long getLastNumber(int runIndex) {
+    return peekLastNumber(view, runIndex);
+  }
+
+  /** Like {@link #getTag}, for a named run in the bytes of {@link #writeShared}. */
+  public static long peekTag(ByteBuffer block, int runIndex) {
+    return block.getLong(getRunHeaderOffset(block, runIndex) + RUN_HEADER_BYTES);
+  }
+
+  /** Like {@link #getLastNumber}, in the bytes of {@link #writeShared}. */
+  public static long peekLastNumber(ByteBuffer block, int runIndex) {
+    return block.getLong(getRunHeaderOffset(block, runIndex) + RUN_HEADER_BYTES + Long.BYTES);
   }
 
   /** Returns where a run starts in the uncompressed messages. The run count gives their end. */
@@ -402,14 +440,30 @@ public final class Block {
     return runOffsets[getRunCount()];
   }
 
+  private boolean isTagged() {
+    return runHeaderBytes > RUN_HEADER_BYTES;
+  }
+
+  private void copyRunHeaders(boolean needsTags, ByteBuf destination) {
+    if (needsTags == isTagged()) {
+      copyRange(HEADER_BYTES, getMessagesOffset(), destination);
+      return;
+    }
+    for (int index = 0; index < getRunCount(); index++) {
+      copyRange(getRunHeaderOffset(index), getRunHeaderOffset(index + 1), destination);
+      destination.writeZero(TAG_BYTES);
+    }
+  }
+
   private void copyRange(int start, int end, ByteBuf destination) {
     destination.writeBytes(bytes, bytes.readerIndex() + start, end - start);
   }
 
   private static ByteBuf writeHeader(
-      BlockId id, int runCount, int contentBytes, ByteBufAllocator allocator) {
-    ByteBuf bytes = allocator.buffer(HEADER_BYTES + contentBytes, HEADER_BYTES + contentBytes);
-    bytes.writeInt(0).writeInt(Compression.NONE.ordinal());
+      BlockId id, boolean isTagged, int runCount, int messageBytes, ByteBufAllocator allocator) {
+    int byteCount = HEADER_BYTES + runCount * getRunHeaderBytes(isTagged) + messageBytes;
+    ByteBuf bytes = allocator.buffer(byteCount, byteCount);
+    bytes.writeInt(0).writeShort(isTagged ? 1 : 0).writeShort(Compression.NONE.ordinal());
     return bytes.writeLong(id.writerId()).writeLong(id.sequence()).writeInt(runCount);
   }
 
@@ -423,8 +477,16 @@ public final class Block {
     return new Block(bytes.setInt(0, computeChecksum(view)), view);
   }
 
-  private static int getRunHeaderOffset(int runIndex) {
-    return HEADER_BYTES + runIndex * RUN_HEADER_BYTES;
+  private int getRunHeaderOffset(int runIndex) {
+    return HEADER_BYTES + runIndex * runHeaderBytes;
+  }
+
+  private static int getRunHeaderOffset(ByteBuffer block, int runIndex) {
+    return HEADER_BYTES + runIndex * getRunHeaderBytes(block.getShort(TAGGED_OFFSET) != 0);
+  }
+
+  private static int getRunHeaderBytes(boolean isTagged) {
+    return RUN_HEADER_BYTES + (isTagged ? TAG_BYTES : 0);
   }
 
   private static void requireHeader(ByteBuf bytes) {
@@ -435,7 +497,7 @@ public final class Block {
 
   private static int computeChecksum(ByteBuffer view) {
     CRC32C checksum = new CRC32C();
-    checksum.update(view.duplicate().position(COMPRESSION_OFFSET));
+    checksum.update(view.duplicate().position(TAGGED_OFFSET));
     return (int) checksum.getValue();
   }
 }

@@ -12,11 +12,15 @@ public final class SealedRun {
   /** Only a run of one message may be larger. */
   public static final int MAX_BYTES = 128 << 10;
 
+  private static final int SAMPLED_FLAG = 1;
+  private static final int TAGGED_FLAG = 2;
+
   private final long senderId;
   private final long firstSequence;
   private int messageCount;
   private final ByteBuffer messages;
   private @Nullable ByteBuf owner;
+  private long tag = NamedRuns.UNNAMED;
   private boolean full;
   private boolean sampled;
   private boolean released;
@@ -34,7 +38,8 @@ public final class SealedRun {
    * source}.
    */
   public static SealedRun readFrom(long senderId, ByteBuf source) {
-    boolean sampled = source.readBoolean();
+    int flags = source.readByte();
+    long tag = (flags & TAGGED_FLAG) != 0 ? source.readLong() : NamedRuns.UNNAMED;
     long firstSequence = source.readLong();
     ByteBuffer messages = source.nioBuffer();
     int messageCount = 0;
@@ -42,18 +47,24 @@ public final class SealedRun {
       offset += LENGTH_BYTES + messages.getInt(offset);
     }
     var run = new SealedRun(senderId, firstSequence, messageCount, messages);
-    run.sampled = sampled;
+    run.sampled = (flags & SAMPLED_FLAG) != 0;
+    run.tag = tag;
     run.owner = source;
     return run;
   }
 
   /** Writes the {@link #getEncodedByteCount} bytes in which a follower passes this run on. */
   public void writeTo(ByteBuffer target) {
-    target.put((byte) (sampled ? 1 : 0)).putLong(firstSequence).put(getMessages());
+    boolean isTagged = tag != NamedRuns.UNNAMED;
+    target.put((byte) ((sampled ? SAMPLED_FLAG : 0) | (isTagged ? TAGGED_FLAG : 0)));
+    if (isTagged) {
+      target.putLong(tag);
+    }
+    target.putLong(firstSequence).put(getMessages());
   }
 
   public int getEncodedByteCount() {
-    return 1 + Long.BYTES + getByteCount();
+    return 1 + (tag == NamedRuns.UNNAMED ? 0 : Long.BYTES) + Long.BYTES + getByteCount();
   }
 
   /** Adds the message of {@code byteCount} that follows in the buffer. No node has this run yet. */
@@ -80,6 +91,27 @@ public final class SealedRun {
 
   public int getByteCount() {
     return messages.remaining();
+  }
+
+  /** See {@link NamedRuns}. */
+  public void setTag(long value) {
+    tag = value;
+  }
+
+  long getTag() {
+    return tag;
+  }
+
+  /** Returns the number of the last message, or 0 if the run has no name. */
+  long findLastNumber() {
+    if (tag == NamedRuns.UNNAMED) {
+      return 0;
+    }
+    int offset = messages.position();
+    for (int index = 1; index < messageCount; index++) {
+      offset += LENGTH_BYTES + messages.getInt(offset);
+    }
+    return NamedRuns.readNumber(messages, offset + LENGTH_BYTES);
   }
 
   /** Records that its sender has another run ready. */

@@ -1,5 +1,6 @@
 package org.baton.core.member.send;
 
+import org.baton.core.block.NamedRuns;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,6 +23,7 @@ public final class PipelinedSender {
   private final SendQueue queue;
   private final LongSupplier clock;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+  private long nowNanos;
 
   PipelinedSender(SendQueue queue, LongSupplier clock) {
     this.queue = queue;
@@ -30,13 +32,41 @@ public final class PipelinedSender {
 
   /** See {@link Member#offer}. */
   public long offer(ByteBuffer payload) {
+    return recordResult(queue.enqueue(NamedRuns.UNNAMED, null, payload, null, !pollHasWaited()));
+  }
+
+  /**
+   * Like {@link #offer(ByteBuffer)}, under {@code name}. The client numbers its requests in advance,
+   * so this takes a sequence even if the name is fenced.
+   */
+  public long offer(OwnedName name, long number, ByteBuffer payload) {
+    return recordResult(name.enqueueMessage(number, payload, null, !pollHasWaited()));
+  }
+
+  /** Returns a name for {@link #openName}. Throws like {@link Member#openSender}. */
+  public OwnedName createName(String name, OwnedName.Listener listener) {
+    return queue.getNames().createName(name, listener);
+  }
+
+  /** Returns the request's sequence, or the code of a refusal. */
+  public long openName(OwnedName name) {
+    return queue.getNames().enqueueOpening(name, null);
+  }
+
+  /** Returns the request's sequence, or the code of a refusal. */
+  public long retireName(OwnedName name) {
+    return name.enqueueRetirement(null);
+  }
+
+  private boolean pollHasWaited() {
     while (!samples.isEmpty() && samples.getFirst().sequence() <= queue.getAcceptedSequence()) {
       samples.removeFirst();
     }
-    long nowNanos = clock.getAsLong();
-    boolean hasWaited =
-        !samples.isEmpty() && nowNanos - samples.getFirst().sendNanos() >= MAX_WAIT_NANOS;
-    long result = hasWaited ? queue.offer(payload) : queue.offerDespiteOverload(payload);
+    nowNanos = clock.getAsLong();
+    return !samples.isEmpty() && nowNanos - samples.getFirst().sendNanos() >= MAX_WAIT_NANOS;
+  }
+
+  private long recordResult(long result) {
     if (result > 0
         && (samples.isEmpty()
             || nowNanos - samples.getLast().sendNanos() >= SAMPLE_INTERVAL_NANOS)) {

@@ -1,5 +1,6 @@
 package org.baton.core.member.send;
 
+import org.baton.core.block.NamedRuns;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.baton.core.credit.CostLedger.computeCost;
 
@@ -37,16 +38,16 @@ final class RunBuffer {
       return bytes.position() - head;
     }
 
-    SealedRun takeRun(long senderId, long firstSequence, long maxCost) {
+    SealedRun takeRun(long senderId, long firstSequence, long maxCost, long maxCount) {
       int messageCount = untakenCount;
       int byteCount = getUntakenBytes();
-      if (computeCost(messageCount, byteCount) > maxCost) {
+      if (computeCost(messageCount, byteCount) > maxCost || messageCount > maxCount) {
         messageCount = 0;
         byteCount = 0;
         do {
           byteCount += getMessageBytes(head + byteCount);
           messageCount++;
-        } while (messageCount < untakenCount
+        } while (messageCount < Math.min(untakenCount, maxCount)
             && computeCost(messageCount + 1L, (long) byteCount + getMessageBytes(head + byteCount))
                 <= maxCost);
       }
@@ -65,6 +66,13 @@ final class RunBuffer {
   }
 
   private record TakenRun(SealedRun run, Chunk chunk) {}
+
+  /** The messages from {@code firstSequence} on have {@code tag}, so a run starts there. */
+  private record TagChange(long firstSequence, long tag) {}
+
+  private final ArrayDeque<TagChange> untakenTagChanges = new ArrayDeque<>();
+  private long appendedTag = NamedRuns.UNNAMED;
+  private long takenTag = NamedRuns.UNNAMED;
 
   /** The chunks that have untaken messages, in order. The last one may have none. */
   private final ArrayDeque<Chunk> openChunks = new ArrayDeque<>();
@@ -100,13 +108,27 @@ final class RunBuffer {
     }
   }
 
-  void appendMessage(ByteBuffer payload) {
-    int length = payload.remaining();
+  /** The next message has {@code sequence}, and {@code tag} from {@link NamedRuns}. */
+  void setTag(long sequence, long tag) {
+    if (tag != appendedTag) {
+      untakenTagChanges.add(new TagChange(sequence, tag));
+      appendedTag = tag;
+    }
+  }
+
+  /** The message consists of all bytes of {@code prefix}, and then {@code payload}. */
+  void appendMessage(@Nullable ByteBuffer prefix, ByteBuffer payload) {
+    int prefixBytes = prefix == null ? 0 : prefix.limit();
+    int length = prefixBytes + payload.remaining();
     Chunk chunk = reserveBytes(SealedRun.LENGTH_BYTES + length);
     ByteBuffer bytes = chunk.bytes;
     int start = bytes.position();
     bytes.putInt(start, length);
-    bytes.put(start + SealedRun.LENGTH_BYTES, payload, payload.position(), length);
+    int offset = start + SealedRun.LENGTH_BYTES;
+    if (prefix != null) {
+      bytes.put(offset, prefix, 0, prefixBytes);
+    }
+    bytes.put(offset + prefixBytes, payload, payload.position(), length - prefixBytes);
     bytes.position(start + SealedRun.LENGTH_BYTES + length);
     chunk.untakenCount++;
   }
@@ -155,7 +177,13 @@ final class RunBuffer {
       return null;
     }
 
-    SealedRun run = chunk.takeRun(senderId, takenSequence + 1, maxCost);
+    long firstSequence = takenSequence + 1;
+    if (countUntilTagChange(firstSequence) == 0) {
+      takenTag = untakenTagChanges.remove().tag();
+    }
+    SealedRun run =
+        chunk.takeRun(senderId, firstSequence, maxCost, countUntilTagChange(firstSequence));
+    run.setTag(takenTag);
     takenSequence = run.getLastSequence();
     takenRuns.addLast(new TakenRun(run, chunk));
     if (chunk.untakenCount == 0 && openChunks.size() > 1) {
@@ -165,6 +193,11 @@ final class RunBuffer {
       run.markFull();
     }
     return run;
+  }
+
+  private long countUntilTagChange(long sequence) {
+    TagChange change = untakenTagChanges.peek();
+    return change == null ? Long.MAX_VALUE : change.firstSequence() - sequence;
   }
 
   /**
@@ -179,6 +212,7 @@ final class RunBuffer {
     if (last == null
         || !last.chunk().equals(chunk)
         || chunk.untakenCount != 1
+        || !untakenTagChanges.isEmpty()
         || !ring.tryExtend(chunk.bytes.array(), chunk.head, byteCount)) {
       return false;
     }

@@ -1,5 +1,6 @@
 package org.baton.core.member.send;
 
+import org.baton.core.block.NamedRuns;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.nio.ByteBuffer;
@@ -58,6 +59,7 @@ public final class SendQueue implements SendPort {
   private final SendCredit credit = new SendCredit();
   private final CallbackWaits callbackWaits;
   private final RunBuffer runs;
+  private final OwnedNames names;
 
   @SuppressWarnings("JdkObsolete") // An ArrayDeque that fails to grow loses all its elements.
   private final Queue<PendingResult> pendingResults = new LinkedList<>();
@@ -99,12 +101,17 @@ public final class SendQueue implements SendPort {
     this.capacityBytes = capacityBytes;
     this.clock = clock;
     this.runs = new RunBuffer(senderId, clock.getAsLong());
+    this.names = new OwnedNames(senderId, this);
     this.callbackWaits = new CallbackWaits(credit, clock);
     this.latencies = new SendLatencyRecorder(clock);
     this.resultExecutor = resultExecutor;
     this.threadRole = threadRole;
     this.wakeConsumer = wakeConsumer;
     this.tracer = new MessageTracer(senderId, clock);
+  }
+
+  public OwnedNames getNames() {
+    return names;
   }
 
   public synchronized void setTracer(MessageTracer memberTracer) {
@@ -128,33 +135,41 @@ public final class SendQueue implements SendPort {
   }
 
   public long offer(ByteBuffer payload) {
-    return enqueue(payload, null, false);
-  }
-
-  long offerDespiteOverload(ByteBuffer payload) {
-    return enqueue(payload, null, true);
+    return enqueue(NamedRuns.UNNAMED, null, payload, null, false);
   }
 
   public CompletableFuture<SendResult> multicast(ByteBuffer payload) {
-    CompletableFuture<SendResult> future = new GuardedFuture<>(waitGuard);
-    long result = enqueue(payload, future, false);
+    CompletableFuture<SendResult> future = createFuture();
+    long result = enqueue(NamedRuns.UNNAMED, null, payload, future, false);
     if (result < 0) {
       future.complete(new SendResult.Refused(Refusal.fromCode(result)));
     }
     return future;
   }
 
-  private long enqueue(
-      ByteBuffer payload, @Nullable CompletableFuture<SendResult> future, boolean ignoresOverload) {
-    int length = payload.remaining();
+  CompletableFuture<SendResult> createFuture() {
+    return new GuardedFuture<>(waitGuard);
+  }
+
+  /**
+   * Returns the message's sequence, or the code of a refusal, which leaves {@code future} alone.
+   *
+   * @param tag see {@link NamedRuns}, which also has the layout of {@code prefix}
+   */
+  long enqueue(
+      long tag,
+      @Nullable ByteBuffer prefix,
+      ByteBuffer payload,
+      @Nullable CompletableFuture<SendResult> future,
+      boolean ignoresOverload) {
+    int length = (prefix == null ? 0 : prefix.limit()) + payload.remaining();
     long sequence;
     boolean wasIdle;
     ThreadRole role = threadRole.get();
     synchronized (this) {
-      Refusal refusal = findRefusal(length, role, ignoresOverload);
+      Refusal refusal = findRefusal(payload.remaining(), length, role, ignoresOverload);
       if (refusal != null) {
-        refusalCounts[refusal.ordinal()]++;
-        return refusal.code();
+        return recordRefusal(refusal);
       }
       sequence = lastSequence + 1;
       PendingResult result =
@@ -162,7 +177,8 @@ public final class SendQueue implements SendPort {
       runs.prepareAppend(length);
       tracer.recordSend(sequence);
       try {
-        runs.appendMessage(payload);
+        runs.setTag(sequence, tag);
+        runs.appendMessage(prefix, payload);
         credit.recordQueued(SealedRun.LENGTH_BYTES + length);
         if (result != null) {
           pendingResults.add(result);
@@ -192,6 +208,12 @@ public final class SendQueue implements SendPort {
       }
     }
     return sequence;
+  }
+
+  /** Returns the code of {@code refusal}. */
+  synchronized long recordRefusal(Refusal refusal) {
+    refusalCounts[refusal.ordinal()]++;
+    return refusal.code();
   }
 
   /** A message that is sampled, or that needs more than the plain credit, starts a run. */
@@ -258,7 +280,7 @@ public final class SendQueue implements SendPort {
   }
 
   private @Nullable Refusal findRefusal(
-      int payloadBytes, ThreadRole role, boolean ignoresOverload) {
+      int payloadBytes, int length, ThreadRole role, boolean ignoresOverload) {
     if (payloadBytes > Member.MAX_MESSAGE_BYTES) {
       return Refusal.TOO_LARGE;
     }
@@ -274,11 +296,11 @@ public final class SendQueue implements SendPort {
     // An action that waited for the queued results would wait for itself.
     long resultBytes = role == ThreadRole.RESULT ? 0 : queuedResultCount.get() * RESULT_BYTES;
     boolean fits =
-        unacceptedBytes + resultBytes + SealedRun.LENGTH_BYTES + payloadBytes <= capacityBytes
+        unacceptedBytes + resultBytes + SealedRun.LENGTH_BYTES + length <= capacityBytes
             && pendingResults.size() < capacityBytes / RESULT_BYTES;
     boolean isOverloaded =
         credit.isQueueFull()
-            || (role != ThreadRole.DELIVERY && callbackWaits.refusesOtherThreads(payloadBytes));
+            || (role != ThreadRole.DELIVERY && callbackWaits.refusesOtherThreads(length));
     if (fits && (ignoresOverload || !isOverloaded)) {
       return null;
     }
@@ -292,7 +314,8 @@ public final class SendQueue implements SendPort {
       throws InterruptedException {
     long remainingNanos = NANOSECONDS.convert(timeout);
     long deadlineNanos = clock.getAsLong() + remainingNanos;
-    while (findRefusal(payloadBytes, threadRole.get(), false) == Refusal.BACKPRESSURE) {
+    int length = payloadBytes + names.getMaxPrefixBytes();
+    while (findRefusal(payloadBytes, length, threadRole.get(), false) == Refusal.BACKPRESSURE) {
       if (remainingNanos <= 0) {
         return false;
       }
