@@ -532,7 +532,8 @@ class Member:
 
     def open_name(self, name: str) -> None:
         """Become the owner of `name`. The result is a NameOpened, NameClosed or Refused event."""
-        self._queue_name_request(_FrameType.OPEN_NAME, name, _encode_name(name))
+        self._queue_name_request(_FrameType.OPEN_NAME, _encode_name(name))
+        self._open_names.pop(name, None)
 
     def send_named(self, name: str, number: int, payload: bytes, *, flush: bool = True) -> None:
         """Like send_message, under an open name. Its numbers increase, and may have gaps.
@@ -549,7 +550,7 @@ class Member:
 
     def retire_name(self, name: str) -> None:
         """Make the group forget an open name. The result is a NameClosed or Refused event."""
-        self._queue_name_request(_FrameType.RETIRE_NAME, name, self._get_open_name(name))
+        self._queue_name_request(_FrameType.RETIRE_NAME, self._get_open_name(name))
 
     def discard_refused(self, refusal: Refused) -> None:
         """Give up the sends of `refusal` that were not repeated. Later sends take their ids."""
@@ -559,10 +560,11 @@ class Member:
                 self._connection.write_frame(_FrameType.DISCARD_REFUSED, b"")
 
     def get_pending_ids(self) -> list[MessageId]:
-        """Return the sends without a result. Once the connection has ended, they are unknown."""
+        """Return the unnamed sends without a result. After the connection, they are unknown."""
         pending = range(self._accepted_sequence + 1, self._last_sequence + 1)
         sequences = sorted({*pending, *range(*self._unreported_bounds)})
-        return [MessageId(self.peer.id, sequence) for sequence in sequences]
+        named = {it for it, (kind, _) in list(self._sends.items()) if kind != _FrameType.SEND}
+        return [MessageId(self.peer.id, it) for it in sequences if it not in named]
 
     def request_resolution(self, message_id: MessageId) -> None:
         """Request a Resolved event for an unknown send of an earlier connection."""
@@ -611,7 +613,7 @@ class Member:
             raise NameNotOpenError(f"{name!r} has had no NameOpened event, or has been closed")
         return encoded_name
 
-    def _queue_name_request(self, frame_type: _FrameType, name: str, encoded_name: bytes) -> None:
+    def _queue_name_request(self, frame_type: _FrameType, encoded_name: bytes) -> None:
         name_bytes = _NAME_OVERHEAD_BYTES + len(encoded_name) - _U32.size
         self._queue_send(frame_type, encoded_name, 0, name_bytes, True)
 

@@ -1,5 +1,6 @@
 package org.baton.socket;
 
+import org.baton.api.NamedSender;
 import java.net.ProtocolException;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,7 +21,7 @@ final class SendRequests {
   private final FrameWriter output;
   private final OwnedName.Listener reporter = new NameReporter();
 
-  /** Includes fenced names, because the client may not know of that yet. */
+  /** Includes closed names, because the client may not know of that yet. */
   private final Map<String, OwnedName> names = new HashMap<>();
 
   private long nextSequence = 1;
@@ -42,13 +43,15 @@ final class SendRequests {
   void onNamedSend(Frame frame) throws ProtocolException {
     boolean isNext = readSequence(frame);
     long number = frame.getLong();
-    OwnedName name = readOpenedName(frame);
+    OwnedName name = findOpenedName(frame.getString());
     if (number < 1) {
       throw new ProtocolException(
           "SEND_NAMED has number %s, expected 1 to %d"
               .formatted(Long.toUnsignedString(number), Long.MAX_VALUE));
     }
-    if (isNext) {
+    if (name == null) {
+      refuseUnopenedName(isNext);
+    } else if (isNext) {
       recordResult(sender.offer(name, number, frame.body()));
     } else {
       name.recordRefused(number);
@@ -67,7 +70,10 @@ final class SendRequests {
       if (recordResult(sender.openName(name))) {
         names.put(text, name);
       }
-    } catch (IllegalArgumentException e) {
+      if (names.size() > 2 * NamedSender.MAX_NAME_COUNT) {
+        names.values().removeIf(OwnedName::isFenced);
+      }
+    } catch (IllegalArgumentException _) {
       refuse("INVALID_NAME");
     } catch (NameException e) {
       if (e.getReason() == NameException.Reason.LEVEL_TOO_LOW) {
@@ -79,10 +85,12 @@ final class SendRequests {
 
   void onRetireName(Frame frame) throws ProtocolException {
     boolean isNext = readSequence(frame);
-    OwnedName name = readOpenedName(frame);
+    OwnedName name = findOpenedName(frame.getString());
     frame.requireEnd();
-    if (isNext && recordResult(sender.retireName(name))) {
-      names.remove(name.getName());
+    if (name == null) {
+      refuseUnopenedName(isNext);
+    } else if (isNext) {
+      recordResult(sender.retireName(name));
     }
   }
 
@@ -101,13 +109,15 @@ final class SendRequests {
     return sequence == nextSequence;
   }
 
-  private OwnedName readOpenedName(Frame frame) throws ProtocolException {
-    OwnedName name = names.get(frame.getString());
-    if (name == null || !name.wasOpened()) {
-      throw new ProtocolException(
-          frame.type() + " has a name without NAME_OPENED, or follows its RETIRE_NAME");
+  private @Nullable OwnedName findOpenedName(String text) {
+    OwnedName name = names.get(text);
+    return name != null && name.wasOpened() ? name : null;
+  }
+
+  private void refuseUnopenedName(boolean isNext) throws ProtocolException {
+    if (isNext) {
+      refuse("NAME_NOT_OPEN");
     }
-    return name;
   }
 
   /** Returns false for a refusal. */
