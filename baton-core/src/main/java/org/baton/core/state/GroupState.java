@@ -92,7 +92,7 @@ public record GroupState(
         .withLevel(getLevel());
   }
 
-  private List<Peer> getArchiveMembers() {
+  List<Peer> getArchiveMembers() {
     return durability.map(Durability::getArchiveMembers).orElse(List.of());
   }
 
@@ -145,6 +145,11 @@ public record GroupState(
    */
   public boolean awaitsVoters() {
     return isProvisional() || lacksSecondCopy();
+  }
+
+  /** Tells whether a {@link Command.Tick} would reach the applications. */
+  public boolean deliversTicks() {
+    return getLevel() >= 2 && !lacksSecondCopy() && findRefusal().isEmpty();
   }
 
   /** See {@link Durability}. */

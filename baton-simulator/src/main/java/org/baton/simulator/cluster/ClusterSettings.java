@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.baton.api.Compression;
 import org.baton.api.MemberConfig;
 import org.baton.api.ModuleSpec;
+import org.baton.core.platform.Release;
 import org.baton.simulator.platform.SimulatedNetwork;
 
 /**
@@ -17,6 +18,8 @@ import org.baton.simulator.platform.SimulatedNetwork;
  * @param modules the initial modules; a kind that is missing gets its default
  * @param snapshotBytes the size of the application's state
  * @param archive empty for a memory-only group
+ * @param zoneCount the number of zones to which the hosts are dealt in turn, or 0
+ * @param release what a node runs until another is installed
  */
 public record ClusterSettings(
     int memberCount,
@@ -25,7 +28,9 @@ public record ClusterSettings(
     int sendBufferBytes,
     long retentionBytes,
     int snapshotBytes,
-    Optional<Archive> archive) {
+    Optional<Archive> archive,
+    int zoneCount,
+    Release release) {
 
   /** The archive's settings in {@link MemberConfig}. */
   public record Archive(int memberCount, long snapshotIntervalBytes, long historyBytes) {
@@ -49,7 +54,9 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        Optional.empty());
+        Optional.empty(),
+        0,
+        Release.CURRENT);
   }
 
   /** One member per host, with the default modules. */
@@ -65,7 +72,9 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        archive);
+        archive,
+        zoneCount,
+        release);
   }
 
   public ClusterSettings withHostCount(int newHostCount) {
@@ -76,7 +85,9 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        archive);
+        archive,
+        zoneCount,
+        release);
   }
 
   public ClusterSettings withBuffers(int newSendBufferBytes, long newRetentionBytes) {
@@ -87,7 +98,9 @@ public record ClusterSettings(
         newSendBufferBytes,
         newRetentionBytes,
         snapshotBytes,
-        archive);
+        archive,
+        zoneCount,
+        release);
   }
 
   public ClusterSettings withSnapshotBytes(int newSnapshotBytes) {
@@ -98,7 +111,9 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         newSnapshotBytes,
-        archive);
+        archive,
+        zoneCount,
+        release);
   }
 
   public ClusterSettings withArchive(Archive newArchive) {
@@ -109,7 +124,35 @@ public record ClusterSettings(
         sendBufferBytes,
         retentionBytes,
         snapshotBytes,
-        Optional.of(newArchive));
+        Optional.of(newArchive),
+        zoneCount,
+        release);
+  }
+
+  public ClusterSettings withZoneCount(int newZoneCount) {
+    return new ClusterSettings(
+        memberCount,
+        hostCount,
+        modules,
+        sendBufferBytes,
+        retentionBytes,
+        snapshotBytes,
+        archive,
+        newZoneCount,
+        release);
+  }
+
+  public ClusterSettings withRelease(Release newRelease) {
+    return new ClusterSettings(
+        memberCount,
+        hostCount,
+        modules,
+        sendBufferBytes,
+        retentionBytes,
+        snapshotBytes,
+        archive,
+        zoneCount,
+        newRelease);
   }
 
   MemberConfig createConfig(int nodeIndex, List<String> seeds) {
@@ -124,6 +167,9 @@ public record ClusterSettings(
             .batchInterval(Duration.ofMillis(hostCount == 1 ? Math.min(memberCount, 50) : 0))
             .compression(Compression.values()[(nodeIndex + 1) % Compression.values().length])
             .disableSecurity();
+    if (zoneCount > 0) {
+      builder.zone("zone" + nodeIndex % hostCount % zoneCount);
+    }
     modules.forEach(builder::module);
     archive.ifPresentOrElse(
         it ->

@@ -11,6 +11,7 @@ import org.baton.core.slot.EndorsedRuns;
 import org.baton.core.slot.RunSequence;
 import org.baton.core.slot.Slot;
 import org.baton.core.state.Command;
+import org.baton.core.timing.GroupClock;
 import org.baton.spi.service.Round;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ProposalGate {
   private final CommandPool commands;
   private final OrderingLimit limit;
+  private final GroupClock clock;
 
   private final SlotExchange.Events exchangeEvents;
   private final GroupLog.Events logEvents;
@@ -37,11 +39,13 @@ final class ProposalGate {
   ProposalGate(
       CommandPool commands,
       OrderingLimit limit,
+      GroupClock clock,
       SlotExchange.Events exchangeEvents,
       GroupLog.Events logEvents) {
 
     this.commands = commands;
     this.limit = limit;
+    this.clock = clock;
     this.exchangeEvents = exchangeEvents;
     this.logEvents = logEvents;
   }
@@ -89,7 +93,12 @@ final class ProposalGate {
     }
     RunSequence sequence =
         awaitsEpochCommand(replica) ? RunSequence.EMPTY : limit.takeRuns(runs, replica.getLog());
-    Slot slot = replica.propose(sequence, commands.toList());
+    List<Command> pending = commands.toList();
+    boolean needsTime =
+        !sequence.cut().lastBlocks().isEmpty() || pending.contains(new Command.Tick());
+    // The clock of a lone founder must not set the group time before an application needs it.
+    long timeMicros = needsTime || clock.hasSecondClock() ? clock.readMicros() : 0;
+    Slot slot = replica.propose(sequence, pending, timeMicros);
     for (Command command : slot.commands()) {
       if (command.mayEndEpoch()) {
         epochCommandSlot = slot.index();
