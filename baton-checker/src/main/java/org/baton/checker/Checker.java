@@ -40,6 +40,7 @@ public final class Checker {
     new OrderCheck(timeline, findings).run();
     new CallbackCheck(timeline, findings).run();
     new SendCheck(timeline, findings).run();
+    new NameCheck(timeline, findings.apply(Invariant.NAMED_ONCE)).run();
     RealTimeCheck.checkOrder(timeline, findings.apply(Invariant.REAL_TIME_ORDER));
     ReplicatedEventCheck.checkViews(timeline, findings.apply(Invariant.VIRTUAL_SYNCHRONY));
     LeaveCheck.checkLeavers(timeline, findings.apply(Invariant.VIRTUAL_SYNCHRONY));

@@ -126,10 +126,14 @@ final class DeliveryRecorder {
     isBatchComplete = message.isEndOfBatch();
     long index = message.index();
     long sequence = message.sequence();
-    Sender sender = findSender(message.sender());
     if (index != lastIndex + 1) {
       recordAnomaly(new HistoryEvent.IndexSkipped(clock.getAsLong(), lastIndex + 1, index));
     }
+    if (message.number() != 0) {
+      recordNamedDelivery(message);
+      return;
+    }
+    Sender sender = findSender(message.sender());
     if (sequence != sender.sequence + 1) {
       recordAnomaly(
           new HistoryEvent.SequenceSkipped(
@@ -152,8 +156,28 @@ final class DeliveryRecorder {
     }
   }
 
+  /** Each one is an event, so runs with names must be short. */
+  private void recordNamedDelivery(Message message) {
+    long index = message.index();
+    long senderId = message.sender().id();
+    String name = message.senderName();
+    int payloadHash = hasher.hashPayload(message.payload());
+    events.accept(
+        new HistoryEvent.NamedDelivery(
+            clock.getAsLong(), index, senderId, name, message.number(), payloadHash));
+    latency.addDelivery(findSender(message.sender()).index, Long.MAX_VALUE, message.isEndOfBatch());
+    int messageHash = Hashes.hashMessage(message.number(), payloadHash ^ name.hashCode());
+    runningHash = Hashes.extendRunningHash(runningHash, index, senderId, messageHash);
+    storeLastIndex(index);
+    if (index % CHUNK_SIZE == 0) {
+      recordCheckpoint();
+    }
+  }
+
   void recordOwnDelivery(Message message) {
-    ownRuns.recordDelivery(message);
+    if (message.number() == 0) {
+      ownRuns.recordDelivery(message);
+    }
   }
 
   /** Records a callback that is part of the group's sequence. Snapshots carry their number. */

@@ -1,5 +1,9 @@
 package org.baton.checker.history;
 
+import org.baton.checker.history.HistoryEvent.NamedDelivery;
+import org.baton.checker.history.HistoryEvent.NamedSend;
+import org.baton.checker.history.HistoryEvent.RetirementRequested;
+import org.baton.checker.history.HistoryEvent.NameOpened;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -81,6 +85,26 @@ final class EventCodec {
                   .putLong(e.generation())
                   .putLong(e.recoveredIndex())
                   .putLong(e.forced() ? 1 : 0);
+          case NameOpened e ->
+              out.putLong(30)
+                  .putLong(e.requestNanos())
+                  .putLong(e.owner())
+                  .putString(e.name())
+                  .putLong(e.number());
+          case RetirementRequested e -> out.putLong(31).putString(e.name());
+          case NamedSend e ->
+              out.putLong(32)
+                  .putLong(e.owner())
+                  .putLong(e.number())
+                  .putLong(e.payloadHash())
+                  .putString(e.stage().name());
+          case NamedDelivery e ->
+              out.putLong(33)
+                  .putLong(e.index())
+                  .putLong(e.senderId())
+                  .putString(e.name())
+                  .putLong(e.number())
+                  .putLong(e.payloadHash());
           case SwapListed e -> out.putLong(17).putSwap(e.swap());
         };
     return complete.bytes.toByteArray();
@@ -111,6 +135,14 @@ final class EventCodec {
       case 16 ->
           new Restarted(
               time, in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong() != 0);
+      case 30 -> new NameOpened(time, in.getLong(), in.getLong(), readString(in), in.getLong());
+      case 31 -> new RetirementRequested(time, readString(in));
+      case 32 ->
+          new NamedSend(
+              time, in.getLong(), in.getLong(), in.getLong(), NamedSend.Stage.valueOf(readString(in)));
+      case 33 ->
+          new NamedDelivery(
+              time, in.getLong(), in.getLong(), readString(in), in.getLong(), in.getLong());
       case 17 -> new SwapListed(time, readSwap(in));
       default -> throw new IllegalArgumentException("unknown history event type " + code);
     };

@@ -76,6 +76,28 @@ public sealed interface HistoryEvent {
   record SequenceSkipped(long timeNanos, long index, MessageId id, long expected)
       implements HistoryEvent {}
 
+  /** The opening of {@code name} has answered {@code number}. Its member counts {@code owner}. */
+  record NameOpened(long timeNanos, long requestNanos, long owner, String name, long number)
+      implements HistoryEvent {}
+
+  record RetirementRequested(long timeNanos, String name) implements HistoryEvent {}
+
+  /** A named send has started, or has got its result. Its payload is unique. */
+  record NamedSend(long timeNanos, long owner, long number, long payloadHash, Stage stage)
+      implements HistoryEvent {
+    public enum Stage {
+      STARTED,
+      ACCEPTED,
+      REPEATED,
+      REFUSED,
+      UNKNOWN
+    }
+  }
+
+  record NamedDelivery(
+      long timeNanos, long index, long senderId, String name, long number, long payloadHash)
+      implements HistoryEvent {}
+
   /** The run ended while the member had {@code modules} bound. */
   record Finished(long timeNanos, List<ModuleSpec> modules) implements HistoryEvent {}
 }

@@ -1,5 +1,6 @@
 package org.baton.checker.history;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -43,6 +44,7 @@ public final class HistoryRecorder {
   private final SendRecorder sends;
   private final LatencyRecorder latency;
   private final DeliveryRecorder deliveries;
+  private final AtomicLong ownerCount = new AtomicLong();
   private volatile @Nullable Member member;
   private volatile long selfId;
 
@@ -108,6 +110,24 @@ public final class HistoryRecorder {
   /** Returns a sample of the latencies since the last call, in nanoseconds, for a live display. */
   public Histogram takeRecentLatencies() {
     return latency.takeRecentLatencies();
+  }
+
+  /**
+   * Calls {@link Member#openSender}. The checker expects a member's unnamed messages to have
+   * consecutive sequences, so the caller must renumber them if the member sends both kinds.
+   */
+  public CompletableFuture<RecordedSender> openSender(String name) {
+    long requestNanos = clock.getAsLong();
+    long owner = ownerCount.incrementAndGet();
+    return getMember()
+        .openSender(name)
+        .thenApply(
+            sender -> {
+              recordEvent(
+                  new HistoryEvent.NameOpened(
+                      clock.getAsLong(), requestNanos, owner, name, sender.getAcceptedNumber()));
+              return new RecordedSender(sender, owner, clock, this::recordEvent);
+            });
   }
 
   /** Calls {@link Member#swap}. */

@@ -50,6 +50,7 @@ public final class Cluster {
   private final SeededRandom random;
   private final ModuleCatalog catalog;
   private final Workload workload;
+  private final UnnamedSequences unnamedSequences = new UnnamedSequences();
   private final FaultInjector faults;
   private final StepFaults stepFaults = new StepFaults(this);
   private final List<SimulatedMember> members = new ArrayList<>();
@@ -86,6 +87,10 @@ public final class Cluster {
 
   public ModuleCatalog getCatalog() {
     return catalog;
+  }
+
+  UnnamedSequences getUnnamedSequences() {
+    return unnamedSequences;
   }
 
   public Workload getWorkload() {

@@ -1,5 +1,8 @@
 package org.baton.simulator.cluster;
 
+import org.baton.checker.history.RecordedSender;
+import java.util.Map;
+import org.baton.api.Member;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -53,6 +56,7 @@ public final class SimulatedMember {
   private final HistoryRecorder recorder;
   private final SimulatedApplication application;
   private final StackMember member;
+  private final Member renumberedMember;
   private final List<CompletableFuture<?>> requests = new ArrayList<>();
   private @Nullable MemberStatus statusAtCrash;
   private Set<Long> recordedVoterIdsAtCrash = Set.of();
@@ -78,7 +82,8 @@ public final class SimulatedMember {
     application = new SimulatedApplication(cluster, this);
     Application callbacks = new CrashFilter(recorder.wrap(application));
     member = StackMember.start(self, config, callbacks, process, mode);
-    recorder.attach(member);
+    renumberedMember = cluster.getUnnamedSequences().wrapMember(member);
+    recorder.attach(renumberedMember);
     process.start(member);
   }
 
@@ -147,6 +152,20 @@ public final class SimulatedMember {
     CompletableFuture<SwapRecord> result = recorder.swap(request);
     requests.add(result);
     cluster.reportMilestone(Milestone.SWAP_REQUESTED, this);
+    return result;
+  }
+
+  public CompletableFuture<RecordedSender> openSender(String name) {
+    return addRequest(recorder.openSender(name));
+  }
+
+  public Map<String, Long> getSenderNames() {
+    return member.getSenderNames();
+  }
+
+  /** The run fails unless {@code result} completes. */
+  <T> CompletableFuture<T> addRequest(CompletableFuture<T> result) {
+    requests.add(result);
     return result;
   }
 
@@ -227,7 +246,7 @@ public final class SimulatedMember {
   /** Records the first final resolution of each of {@code ids}, and the new swap outcomes. */
   void recordFinalAnswers(List<MessageId> ids) {
     for (MessageId id : ids) {
-      if (!resolvedIds.contains(id) && member.resolve(id) != Resolution.PENDING) {
+      if (!resolvedIds.contains(id) && renumberedMember.resolve(id) != Resolution.PENDING) {
         resolvedIds.add(id);
         resolve(id);
       }
@@ -287,7 +306,7 @@ public final class SimulatedMember {
               .formatted(this, sentSequence, getAcceptedSequence()));
     }
     return hasPendingRequest()
-        ? Optional.of(this + " has a swap without result")
+        ? Optional.of(this + " has a request without result")
         : Optional.empty();
   }
 
@@ -320,7 +339,7 @@ public final class SimulatedMember {
 
     @Override
     public void onMessage(Message message) {
-      runUnlessCrashed(() -> next.onMessage(message));
+      runUnlessCrashed(() -> next.onMessage(cluster.getUnnamedSequences().wrapMessage(message)));
     }
 
     @Override

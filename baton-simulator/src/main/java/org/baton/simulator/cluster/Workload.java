@@ -33,6 +33,7 @@ public final class Workload {
   private final Cluster cluster;
   private final SeededRandom random;
   private @Nullable Settings settings;
+  private @Nullable NamedGateways gateways;
   private int generation;
 
   Workload(Cluster cluster) {
@@ -44,6 +45,11 @@ public final class Workload {
     settings = newSettings;
     generation++;
     scheduleBurst(newSettings, generation);
+  }
+
+  /** From now on, half of the bursts are those of gateways with names. */
+  public void useNames() {
+    gateways = new NamedGateways(cluster, random);
   }
 
   public void stop() {
@@ -73,7 +79,9 @@ public final class Workload {
     List<SimulatedMember> members = cluster.getMembers();
     double position = StrictMath.pow(random.getGenerator().nextDouble(), load.skew());
     SimulatedMember sender = members.get((int) (position * members.size()));
-    if (sender.canCall()) {
+    if (gateways != null && random.nextBoolean(0.5)) {
+      gateways.runStep(load.maxBurstLength(), () -> createPayload(load));
+    } else if (sender.canCall()) {
       for (int count = random.nextInt(1, load.maxBurstLength()); count > 0; count--) {
         sender.send(createPayload(load));
       }
