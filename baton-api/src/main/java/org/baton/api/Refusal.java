@@ -20,11 +20,13 @@ public enum Refusal {
   /** The member is leaving, its group is shutting down, or it has terminated. */
   TERMINATED(-5),
   /** Only for a {@link NamedSender}: its name has a newer owner, or is retired. */
+  @SinceLevel(2)
   FENCED(-6),
   /**
    * Only for a {@link NamedSender}: a lower number was refused and not sent again, or this sender
    * has skipped the number.
    */
+  @SinceLevel(2)
   OUT_OF_ORDER(-7);
 
   private final long code;

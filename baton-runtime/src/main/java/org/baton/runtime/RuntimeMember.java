@@ -1,5 +1,6 @@
 package org.baton.runtime;
 
+import org.baton.api.NamedSender;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -208,6 +209,16 @@ final class RuntimeMember implements ManagedMember {
   @Override
   public boolean awaitCapacity(int payloadBytes, Duration timeout) throws InterruptedException {
     return member.awaitCapacity(payloadBytes, timeout);
+  }
+
+  @Override
+  public CompletableFuture<NamedSender> openSender(String name) {
+    return member.openSender(name);
+  }
+
+  @Override
+  public Map<String, Long> getSenderNames() {
+    return member.getSenderNames();
   }
 
   @Override

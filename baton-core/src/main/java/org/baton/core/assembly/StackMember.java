@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.api.NamedSender;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -208,6 +209,16 @@ public final class StackMember implements ManagedMember {
   @Override
   public boolean awaitCapacity(int payloadBytes, Duration timeout) throws InterruptedException {
     return sendQueue.awaitCapacity(payloadBytes, timeout);
+  }
+
+  @Override
+  public CompletableFuture<NamedSender> openSender(String name) {
+    return sendQueue.getNames().openSender(name);
+  }
+
+  @Override
+  public Map<String, Long> getSenderNames() {
+    return modules.node().getConsumer().collectSenderNames();
   }
 
   @Override

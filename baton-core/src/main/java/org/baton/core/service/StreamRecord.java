@@ -1,5 +1,6 @@
 package org.baton.core.service;
 
+import org.baton.core.slot.SenderNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,7 +53,7 @@ public sealed interface StreamRecord {
       GroupState state,
       Map<Long, Long> senderSequences,
       Optional<EpochStart.RestartNotice> restartNotice,
-      long timeMicros)
+      long timeMicros, SenderNames names)
       implements Notice {}
 
   /** A majority has run so recently that members may take new sends for {@code validNanos}. */

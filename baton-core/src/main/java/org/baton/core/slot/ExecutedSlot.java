@@ -1,5 +1,6 @@
 package org.baton.core.slot;
 
+import org.baton.core.block.NamedRuns;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.baton.api.Application;
@@ -26,6 +27,10 @@ public final class ExecutedSlot {
 
     public long getLastSequence() {
       return getFirstSequence() + block.getMessageCount(runIndex) - 1;
+    }
+
+    boolean isNamed() {
+      return block.getTag(runIndex) != NamedRuns.UNNAMED;
     }
   }
 
@@ -180,8 +185,32 @@ public final class ExecutedSlot {
     packedRuns = value;
   }
 
-  /** Returns the sequence of a sender's last message in this slot, or 0. */
+  /** Returns the last sequence that a sender's runs in this slot have taken, or 0. */
   public long findLastSequence(long senderId) {
+    long sequence = findLastDeliveredSequence(senderId);
+    for (SlotEvent event : eventsAfter) {
+      if (event instanceof SlotEvent.RunDropped dropped && dropped.senderId() == senderId) {
+        sequence = Math.max(sequence, dropped.lastSequence());
+      }
+    }
+    return sequence;
+  }
+
+  /** Records the last numbers of the named runs in {@code table}. */
+  void advanceNames(NameTable table) {
+    if (packedRuns != null) {
+      packedRuns.advanceNames(table);
+      return;
+    }
+    for (DeliveredRun run : getRuns()) {
+      if (run.isNamed()) {
+        Block block = run.block();
+        table.tryAdvance(block.getTag(run.runIndex()), block.getLastNumber(run.runIndex()));
+      }
+    }
+  }
+
+  private long findLastDeliveredSequence(long senderId) {
     if (packedRuns != null) {
       return packedRuns.findLastSequence(senderId);
     }
@@ -217,7 +246,7 @@ public final class ExecutedSlot {
       ByteBuffer messages = reader.readRun(run.block(), run.runIndex());
       int messageCount = run.block().getMessageCount(run.runIndex());
       cursor.deliverRun(
-          run.sender(), run.getFirstSequence(), messageCount, messages, messages.position());
+          run.sender(), run.getFirstSequence(), messageCount, run.isNamed(), messages, messages.position());
     }
   }
 }

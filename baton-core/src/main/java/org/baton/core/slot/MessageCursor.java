@@ -1,5 +1,7 @@
 package org.baton.core.slot;
 
+import org.jspecify.annotations.Nullable;
+import org.baton.core.block.NamedRuns;
 import java.nio.ByteBuffer;
 import org.baton.api.Application;
 import org.baton.api.Message;
@@ -18,6 +20,13 @@ final class MessageCursor implements Message {
   private final BlockReader reader;
   private long index;
   private long sequence;
+  private long number;
+
+  /** Null until the application asks for the name of the current run. */
+  private @Nullable String senderName;
+
+  private ByteBuffer namedMessages = NO_PAYLOAD;
+  private int prefixOffset;
   private Peer sender = NO_SENDER;
   private ByteBuffer payload = NO_PAYLOAD;
 
@@ -36,14 +45,25 @@ final class MessageCursor implements Message {
 
   /** The run starts at {@code firstOffset} in the read-only buffer {@code messages}. */
   void deliverRun(
-      Peer runSender, long firstSequence, int messageCount, ByteBuffer messages, int firstOffset) {
+      Peer runSender, long firstSequence, int messageCount, boolean isNamed, ByteBuffer messages, int firstOffset) {
     sender = runSender;
     sequence = firstSequence;
+    number = 0;
+    senderName = isNamed ? null : "";
     int offset = firstOffset;
+    int prefixBytes = 0;
+    if (isNamed) {
+      namedMessages = messages;
+      prefixOffset = offset + SealedRun.LENGTH_BYTES;
+      prefixBytes = NamedRuns.readPrefixBytes(messages, prefixOffset);
+    }
     for (int remaining = messageCount; remaining > 0; remaining--) {
       int length = messages.getInt(offset);
       offset += SealedRun.LENGTH_BYTES;
-      payload = reader.readPayload(messages, offset, length);
+      if (isNamed) {
+        number = NamedRuns.readNumber(messages, offset);
+      }
+      payload = reader.readPayload(messages, offset + prefixBytes, length - prefixBytes);
       application.onMessage(this);
       offset += length;
       index++;
@@ -69,6 +89,19 @@ final class MessageCursor implements Message {
   @Override
   public long sequence() {
     return sequence;
+  }
+
+  @Override
+  public String senderName() {
+    if (senderName == null) {
+      senderName = NamedRuns.readName(namedMessages, prefixOffset);
+    }
+    return senderName;
+  }
+
+  @Override
+  public long number() {
+    return number;
   }
 
   @Override

@@ -25,6 +25,8 @@ import org.baton.core.slot.ExecutedSlot.DeliveredRun;
  *   24   per run: first sequence (8), message count (4), block index (4), index in the block (4),
  *        offset of the messages in the block's record (4)
  * </pre>
+ *
+ * <p>The index in the block of a named run is stored as its complement.
  */
 public final class PackedRuns {
   private static final int MESSAGE_COUNT_OFFSET = 8;
@@ -67,7 +69,7 @@ public final class PackedRuns {
           .putLong(run.getFirstSequence())
           .putInt(run.block().getMessageCount(run.runIndex()))
           .putInt(blockIndexes.applyAsInt(run.block()))
-          .putInt(run.runIndex())
+          .putInt(run.isNamed() ? ~run.runIndex() : run.runIndex())
           .putInt(BlockReader.getSharedRunOffset(run.block(), run.runIndex()));
     }
   }
@@ -88,6 +90,17 @@ public final class PackedRuns {
       }
     }
     return 0;
+  }
+
+  void advanceNames(NameTable names) {
+    for (int index = 0; index < runCount; index++) {
+      int row = getRowOffset(index);
+      if (isNamed(row)) {
+        ByteBuffer block = blockRecords[table.getInt(row + BLOCK_INDEX_OFFSET)];
+        int runIndex = getRunIndex(row);
+        names.tryAdvance(Block.peekTag(block, runIndex), Block.peekLastNumber(block, runIndex));
+      }
+    }
   }
 
   void deliverTo(MessageCursor cursor) {
@@ -114,7 +127,7 @@ public final class PackedRuns {
                 new DeliveredRun(
                     getSender(index),
                     blocks[table.getInt(getRowOffset(index) + BLOCK_INDEX_OFFSET)],
-                    table.getInt(getRowOffset(index) + RUN_INDEX_OFFSET)))
+                    getRunIndex(getRowOffset(index))))
         .toList();
   }
 
@@ -124,8 +137,18 @@ public final class PackedRuns {
         sender,
         table.getLong(row),
         table.getInt(row + MESSAGE_COUNT_OFFSET),
+        isNamed(row),
         blocks[table.getInt(row + BLOCK_INDEX_OFFSET)],
         table.getInt(row + MESSAGES_OFFSET));
+  }
+
+  private boolean isNamed(int row) {
+    return table.getInt(row + RUN_INDEX_OFFSET) < 0;
+  }
+
+  private int getRunIndex(int row) {
+    int value = table.getInt(row + RUN_INDEX_OFFSET);
+    return value < 0 ? ~value : value;
   }
 
   private Peer getSender(int index) {

@@ -1,5 +1,6 @@
 package org.baton.core.member.delivery;
 
+import org.baton.core.slot.NameTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -83,8 +84,9 @@ public final class DurableOutput implements DurabilityGate.Output {
     status.getResolver().recordBarrier(sequence);
   }
 
-  void setLacksSecondCopy(boolean value) {
-    sendQueue.setLacksSecondCopy(value);
+  void applyState(GroupState state) {
+    sendQueue.getNames().setLevel(state.getLevel());
+    sendQueue.setLacksSecondCopy(state.lacksSecondCopy());
   }
 
   void setArchiveMembers(List<ArchiveMember> members) {
@@ -125,7 +127,13 @@ public final class DurableOutput implements DurabilityGate.Output {
   }
 
   @Override
-  public void onAccepted(long sequence, long firstIndex, long lastIndex) {
+  public void onOwnersChanged(NameTable names, boolean isAfterGap) {
+    sendQueue.getNames().applyOwners(names, isAfterGap);
+  }
+
+  @Override
+  public void onAccepted(long sequence, long firstIndex, long lastIndex, NameTable names) {
+    sendQueue.getNames().applyAcceptance(names, sequence);
     sendQueue.acceptUpTo(sequence, firstIndex, lastIndex);
   }
 

@@ -189,6 +189,10 @@ public final class StreamConsumer {
     return status;
   }
 
+  public synchronized Map<String, Long> collectSenderNames() {
+    return gate == null ? Map.of() : gate.collectSenderNames();
+  }
+
   public synchronized DurabilityGate getGate() {
     return requireNonNull(gate, "this member has not entered an epoch");
   }
@@ -290,7 +294,7 @@ public final class StreamConsumer {
           "{} refuses sends until a second member joins, because a message needs two disks unless archiveMembers is 1",
           self);
     }
-    output.setLacksSecondCopy(next.lacksSecondCopy());
+    output.applyState(next);
     state = next;
     isArchiving = next.isArchiving(self.id());
     Map<Long, Long> senderSequences =

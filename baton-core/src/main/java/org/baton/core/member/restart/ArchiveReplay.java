@@ -1,5 +1,6 @@
 package org.baton.core.member.restart;
 
+import org.baton.core.slot.NameTable;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -50,6 +51,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
   private WithheldSwaps withheldSwaps = WithheldSwaps.NONE;
 
   private @Nullable GroupState lastState;
+  private final NameTable names = new NameTable();
   private long timeMicros;
   private Release release = Release.CURRENT;
   private ReplayObserver observer = (_, _, _) -> {};
@@ -118,7 +120,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
     List<SwapRecord> swaps =
         Stream.concat(withheldSwaps.events().stream(), inherited.swapEvents().stream()).toList();
     return EpochStart.startGeneration(
-        first, Optional.of(new EpochStart.RestartNotice(restart, swaps)), timeMicros);
+        first, Optional.of(new EpochStart.RestartNotice(restart, swaps)), timeMicros, names.save());
   }
 
   private Lineage extendLineage(
@@ -145,6 +147,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
       checkLevel(header.state());
       lastState = header.state();
       timeMicros = header.timeMicros();
+      names.restore(header.names());
       withheldSwaps = header.withheldSwaps();
       senderSequences.putAll(header.senderSequences());
       observer.onReplay(extent.start().lastIndex(), header.state(), List.of());
@@ -168,6 +171,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
     }
     lastState = after;
     timeMicros = slot.timeMicros();
+    names.applySlot(slot.toExecutedSlot(new ArchivePosition(0, previousIndex + slot.countMessages())));
     withheldSwaps = withheldSwaps.applySlot(slot.eventsBefore(), before, after);
   }
 

@@ -1,5 +1,6 @@
 package org.baton.core.member.restart;
 
+import org.baton.core.slot.SenderNames;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -299,7 +300,7 @@ public final class Startup {
           EpochStart.startGeneration(
               start.state().startGeneration(self, release, List.of(), durability),
               Optional.empty(),
-              0);
+              0, SenderNames.NONE);
     }
     node.enter(start);
   }

@@ -1,5 +1,6 @@
 package org.baton.core.member.service;
 
+import org.baton.core.slot.NameTable;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -33,8 +34,11 @@ public final class DurabilityGate {
     /** Replaces {@link #deliver} for the slots that the stream has omitted. */
     void skipTo(ArchivePosition position, long archivedSlot);
 
-    /** This member's messages up to {@code sequence} are accepted. */
-    void onAccepted(long sequence, long firstIndex, long lastIndex);
+    /** A slot has changed an owner in {@code names}, or a gap may have. */
+    void onOwnersChanged(NameTable names, boolean isAfterGap);
+
+    /** This member's messages up to {@code sequence} are accepted, or were dropped. */
+    void onAccepted(long sequence, long firstIndex, long lastIndex, NameTable names);
 
     /** No restart can change the departures or the swap outcomes of {@code state} any more. */
     void onStateFinal(GroupState state);
@@ -47,6 +51,9 @@ public final class DurabilityGate {
   private volatile long lastStateSlot;
   private GroupState state;
   private long timeMicros;
+
+  /** The names at {@link #position}. */
+  private final NameTable names = new NameTable();
   private WithheldSwaps withheldSwaps;
   private ArchivePosition archivedPosition;
   private @Nullable Map<ArchivePosition, ArchivedSlot> earlierEntries;
@@ -65,6 +72,7 @@ public final class DurabilityGate {
     this.position = new ArchivePosition(start.slotIndex(), start.orderedIndex());
     this.state = start.state();
     this.timeMicros = start.timeMicros();
+    names.restore(start.names());
     this.withheldSwaps = WithheldSwaps.of(start.restartNotice());
     this.archivedPosition = position;
     this.missingEnd = position;
@@ -111,6 +119,9 @@ public final class DurabilityGate {
       if (isGenerationFinal && entry.slot().archivesState()) {
         output.onStateFinal(state);
       }
+      if (names.applySlot(entry.slot())) {
+        output.onOwnersChanged(names, false);
+      }
       acceptedSequence = Math.max(acceptedSequence, entry.slot().findLastSequence(self.id()));
       output.deliver(archivedPosition, entry);
       if (entry.slot().isArchived()) {
@@ -118,7 +129,7 @@ public final class DurabilityGate {
       }
     }
     if (acceptedSequence > 0) {
-      output.onAccepted(acceptedSequence, firstIndex, position.lastIndex());
+      output.onAccepted(acceptedSequence, firstIndex, position.lastIndex(), names);
     }
   }
 
@@ -133,6 +144,8 @@ public final class DurabilityGate {
     if (!state.isProvisional() && position.slotIndex() > gap.epochStart().slotIndex()) {
       output.onStateFinal(state);
     }
+    names.restore(gap.names());
+    output.onOwnersChanged(names, true);
     output.skipTo(position, gap.archivedSlot());
     return state
         .membership()
@@ -156,6 +169,11 @@ public final class DurabilityGate {
    */
   public ArchivePosition getMissingEnd() {
     return missingEnd;
+  }
+
+  /** Returns the last number of each name at {@link #getPosition}. */
+  public Map<String, Long> collectSenderNames() {
+    return names.collectNumbersByName();
   }
 
   /** Tells whether omitted slots wait for their durability. */
@@ -222,6 +240,6 @@ public final class DurabilityGate {
         sequences.replace(run.sender().id(), run.getFirstSequence() - 1);
       }
     }
-    return new SnapshotHeader(state, sequences, withheldSwaps, timeMicros);
+    return new SnapshotHeader(state, sequences, withheldSwaps, timeMicros, names.save());
   }
 }

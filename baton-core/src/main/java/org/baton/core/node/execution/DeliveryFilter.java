@@ -60,11 +60,13 @@ final class DeliveryFilter {
   private final Consumer<BlockId> resolvedBlocks;
   private final LongObjectHashMap<Sender> senders = new LongObjectHashMap<>();
   private final Map<BlockId, OpenBlock> partlyOrderedBlocks = new LinkedHashMap<>();
+  private final NameFilter names;
   private long orderedIndex;
   private long heldBytes;
 
   /** {@code resolvedBlocks} receives each block once the filter no longer refers to it. */
-  DeliveryFilter(Consumer<BlockId> resolvedBlocks) {
+  DeliveryFilter(Consumer<BlockId> resolvedBlocks, NameFilter names) {
+    this.names = names;
     this.resolvedBlocks = resolvedBlocks;
   }
 
@@ -123,7 +125,7 @@ final class DeliveryFilter {
                     source.block.getId(),
                     source.streamUnorderedRuns().boxed().toList(),
                     runIndexes)));
-    return new SavedExecution.Filter(orderedIndex, lastSequences, openBlocks);
+    return new SavedExecution.Filter(orderedIndex, lastSequences, openBlocks, names.getTable().saveNumbers());
   }
 
   /** Replaces the state with the result of {@link #save} for the same {@code voters}. */
@@ -240,8 +242,10 @@ final class DeliveryFilter {
       Sender sender, OpenBlock source, int runIndex, List<ExecutedSlot.DeliveredRun> output) {
     int messageCount = source.block.getMessageCount(runIndex);
     sender.lastSequence += messageCount;
-    orderedIndex += messageCount;
-    output.add(new ExecutedSlot.DeliveredRun(sender.peer, source.block, runIndex));
+    if (names.executeRun(source.block, runIndex)) {
+      orderedIndex += messageCount;
+      output.add(new ExecutedSlot.DeliveredRun(sender.peer, source.block, runIndex));
+    }
     resolve(source);
   }
 

@@ -1,5 +1,6 @@
 package org.baton.core.node.execution;
 
+import org.baton.core.slot.SenderNames;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -66,6 +67,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private final Lanes lanes;
   private final Events events;
   private final DeliveryFilter filter;
+  private final NameFilter names = new NameFilter();
   private final TurnBudget budget;
   private final Timer executionTimer;
   private final StateHashes hashes;
@@ -94,7 +96,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.events = context.getNotifier(Group.SERVICE);
-    this.filter = new DeliveryFilter(id -> resolvedBlocks.add(new ResolvedBlock(executedSlot, id)));
+    this.filter = new DeliveryFilter(id -> resolvedBlocks.add(new ResolvedBlock(executedSlot, id)), names);
     this.budget = local.turnBudget();
     this.executionTimer = new Timer(context, this::executeDecidedSlots);
     this.divergence =
@@ -116,6 +118,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
       executedRound = start.slotRound();
       restartNotice = start.restartNotice();
       advanceTime(start.timeMicros());
+      names.getTable().restore(start.names());
       stream.publish(new StreamRecord.Entered(start));
       enterEpoch(start);
     }
@@ -174,7 +177,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   public SavedState saveState() {
     Current saved = requireNonNull(current);
     return new SavedState(
-        saved.epochStart(), saved.state(), restartNotice, Optional.ofNullable(finalState));
+        saved.epochStart(), saved.state(), restartNotice, Optional.ofNullable(finalState), names.getTable().saveOwners());
   }
 
   /** Returns the highest {@link Command.Checkpoint#settledEpoch}. */
@@ -209,6 +212,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
 
     restartNotice = saved.restartNotice();
     finalState = saved.finalState().orElse(null);
+    names.getTable().restore(new SenderNames(saved.nameOwners(), execution.filter().lastNumbers()));
     filter.restore(execution.filter(), saved.state().membership().voters(), lanes::getBlock);
     Set<BlockId> openIds = new HashSet<>();
     execution.filter().openBlocks().forEach(open -> openIds.add(open.id()));
@@ -271,7 +275,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     boolean startsEpoch = slot.index() == before.epochStart().slotIndex() + 1;
     List<SlotEvent> eventsBefore = startsEpoch ? establishEpoch(before) : List.of();
     List<ExecutedSlot.DeliveredRun> runs = orderRuns(slot.runs());
-    List<SlotEvent> eventsAfter = hasOnlyCredits(slot) ? List.of() : applyCommands(slot, before);
+    List<SlotEvent> eventsAfter = names.takeEvents(hasOnlyCredits(slot) ? List.of() : applyCommands(slot, before));
     GroupState state = finalState != null ? finalState : requireNonNull(current).state();
     if (hasTimeAdvanced
         && slot.hasTick()
@@ -460,7 +464,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
             viewChanged ? membership.epoch() : before.epochStart().viewId(),
             viewChanged ? filter.getOrderedIndex() : before.epochStart().viewIndex(),
             restartNotice,
-            timeMicros));
+            timeMicros, names.getTable().save()));
     if (dropsOwnRuns) {
       events.onRunsDropped();
     }

@@ -1,11 +1,13 @@
 package org.baton.core.node.execution;
 
+import org.baton.spi.codec.Since;
+import org.baton.core.slot.SenderNames;
 import java.util.Optional;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.state.GroupState;
 
 /**
- * The part of a node's execution state that only commands change.
+ * The part of a node's execution state that only commands and the requests of named senders change.
  *
  * @param finalState the state that has removed the node
  */
@@ -13,4 +15,4 @@ public record SavedState(
     EpochStart epochStart,
     GroupState state,
     Optional<EpochStart.RestartNotice> restartNotice,
-    Optional<GroupState> finalState) {}
+    Optional<GroupState> finalState, @Since(2) SenderNames.Owners nameOwners) {}

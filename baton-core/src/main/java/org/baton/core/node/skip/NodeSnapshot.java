@@ -1,5 +1,6 @@
 package org.baton.core.node.skip;
 
+import org.baton.core.slot.SenderNames;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,6 @@ public record NodeSnapshot(SavedState state, Results results) {
         state.finalState().orElse(state.state()),
         sequences,
         state.restartNotice(),
-        results.execution().timeMicros());
+        results.execution().timeMicros(), new SenderNames(state.nameOwners(), filter.lastNumbers()));
   }
 }

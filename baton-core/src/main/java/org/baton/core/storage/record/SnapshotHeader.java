@@ -1,5 +1,6 @@
 package org.baton.core.storage.record;
 
+import org.baton.core.slot.SenderNames;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -20,7 +21,7 @@ public record SnapshotHeader(
     GroupState state,
     Map<Long, Long> senderSequences,
     WithheldSwaps withheldSwaps,
-    @Since(2) long timeMicros) {
+    @Since(2) long timeMicros, @Since(2) SenderNames names) {
   private static final Codec<SnapshotHeader> CODEC = Codec.of(SnapshotHeader.class);
 
   /** Precedes the length. Format 2 starts with the length, which is never negative. */

@@ -1,5 +1,6 @@
 package org.baton.core.storage.record;
 
+import org.baton.core.slot.SenderNames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -69,7 +70,7 @@ final class V2Migration {
   static SnapshotHeader decodeSnapshotHeader(byte[] bytes) {
     V2.SnapshotHeader old = Codec.ofFixedLayout(V2.SnapshotHeader.class).decode(bytes);
     return new SnapshotHeader(
-        toGroupState(old.state()), old.senderSequences(), WithheldSwaps.NONE, 0);
+        toGroupState(old.state()), old.senderSequences(), WithheldSwaps.NONE, 0, SenderNames.NONE);
   }
 
   static ArchivedSlot decodeSlot(ByteBuffer payload) {
