@@ -1,5 +1,9 @@
 package org.baton.runtime;
 
+import org.baton.api.NamedSendResult;
+import org.baton.api.NamedSender;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.runtime.LocalGroup.waitUntil;
 
@@ -95,9 +99,28 @@ class ApiGuideTest {
       SwapRecord swap = member.swap(operator.sign("orders", request)).get();
       assertThat(swap.state()).isEqualTo(SwapRecord.State.COMPLETED);
 
-      member.leave().get();
+      sendLog(member);
+
+    member.leave().get();
       assertThat(joinerTotal.sum).hasValue(42);
       waitUntil(() -> founderTotal.sum.get() == 42);
     }
+  }
+
+  /** The sample of docs/named-senders.md. */
+  private static void sendLog(Member member) throws Exception {
+    List<byte[]> log = List.of(new byte[8], new byte[8]);
+    List<CompletableFuture<NamedSendResult>> results = new ArrayList<>();
+
+    NamedSender sender = member.openSender("gateway-7").get();
+    for (long number = sender.getAcceptedNumber() + 1; number <= log.size(); number++) {
+      results.add(sender.send(number, log.get((int) number - 1)));
+    }
+
+    assertThat(results.getLast().get()).isEqualTo(new NamedSendResult.Accepted(2));
+    assertThat(sender.offer(5, ByteBuffer.allocate(8))).isEqualTo(5);
+    assertThat(sender.offer(4, ByteBuffer.allocate(8))).isEqualTo(Refusal.OUT_OF_ORDER.code());
+    assertThat(member.openSender("gateway-7").get().getAcceptedNumber()).isEqualTo(5);
+    assertThat(sender.isFenced()).isTrue();
   }
 }

@@ -24,9 +24,6 @@ public final class RandomRun {
   /** Odd seeds have one of these tails, so that a pause or a lost block makes a node skip ahead. */
   private static final List<Long> SMALL_TAIL_BYTES = List.of(0L, 0L, 64L << 10, 1L << 20);
 
-  /** One seed in this many uses named senders. */
-  private static final int NAMED_SEED_INTERVAL = 5;
-
   private static final long SMALL_LOG_BYTES = 1536 << 10;
 
   /** Like the smallest real log, it takes 30 records of the largest state, here about 64 KiB. */
@@ -59,7 +56,7 @@ public final class RandomRun {
                     .getWorld()
                     .setMaxRepairTailBytes(new SeededRandom(seed).choose(SMALL_TAIL_BYTES));
               }
-              if (seed % NAMED_SEED_INTERVAL == NAMED_SEED_INTERVAL - 1) {
+              if (usesNames(seed)) {
                 cluster.getWorkload().useNames();
               }
               AnswerPoller poller = new AnswerPoller(cluster);
@@ -75,6 +72,11 @@ public final class RandomRun {
                 PersistentFaultCheck.demandProgress(cluster);
               }
             });
+  }
+
+  /** Tells whether {@code seed} has named senders, as one in five does. */
+  public static boolean usesNames(long seed) {
+    return seed % 5 == 4;
   }
 
   /** Runs one seed with an archive. Unless the seed is mild, disks fail and power is lost too. */

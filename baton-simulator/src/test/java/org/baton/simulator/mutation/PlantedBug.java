@@ -25,6 +25,14 @@ enum PlantedBug {
           + " output.add(new ExecutedSlot.DeliveredRun(sender.peer, block, runIndex));"
           + " orderedIndex += block.getMessageCount(runIndex); }"
           + " if (sender == null || firstSequence <= sender.lastSequence) {"),
+  OLDER_OWNER_IS_NOT_FENCED("slot/NameTable", "entriesById.remove(previous.owner.id());", ""),
+  NAMED_NUMBER_PASSES_A_REFUSED_ONE(
+      "member/send/NumberGuard", "number > refused.getFirst()", "false"),
+  SUCCESSOR_FORGETS_NUMBERS(
+      "node/execution/DeliveryFilter",
+      "names.getTable().saveNumbers()",
+      "names.getTable().saveNumbers().stream().map(_ -> 0L).toList()"),
+  RESTART_FORGETS_NAMES("member/restart/ArchiveReplay", "names.restore(header.names());", ""),
   EXECUTES_PAST_EPOCH_END(
       "node/execution/DeliveryModule",
       "slot == null || slot.round().epoch() != current.state().getEpoch()",
@@ -118,6 +126,9 @@ enum PlantedBug {
           DELIVERY_BEFORE_DURABILITY,
           MINORITY_OF_ARCHIVES_SUFFICES ->
           Search.ARCHIVE_SEEDS;
+      case OLDER_OWNER_IS_NOT_FENCED, NAMED_NUMBER_PASSES_A_REFUSED_ONE, SUCCESSOR_FORGETS_NUMBERS ->
+          Search.NAMED_SEEDS;
+      case RESTART_FORGETS_NAMES -> Search.NAMED_ARCHIVE_SEEDS;
       case DIRECTORY_ANSWERS_FOR_REUSED_NAME -> Search.NON_ARCHIVING_VOTER_SEEDS;
       case PROVISIONAL_STATE_IS_FINAL -> Search.FOUR_ARCHIVE_SEEDS;
       case BLOCKS_FREED_BEFORE_DELIVERY -> Search.OVERRUN_OF_A_BACKLOG;

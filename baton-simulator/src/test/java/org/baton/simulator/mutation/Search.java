@@ -25,6 +25,8 @@ enum Search {
   FOUR_ARCHIVE_SEEDS,
   NON_ARCHIVING_VOTER_SEEDS,
   TAKEOVER_SEEDS,
+  NAMED_SEEDS,
+  NAMED_ARCHIVE_SEEDS,
   OVERRUN_OF_A_BACKLOG,
   POWER_LOSS_AFTER_TAKEOVER,
   TAKEOVER_IN_TRIAL,
@@ -49,6 +51,8 @@ enum Search {
       case FOUR_ARCHIVE_SEEDS -> runWithFourMembers(seed, count -> count >= 4);
       case NON_ARCHIVING_VOTER_SEEDS -> runWithFourMembers(seed, count -> count == 3);
       case TAKEOVER_SEEDS -> runProfile(seed, drawSharedNodes(seed), Profile.LEADER_CHURN);
+      case NAMED_SEEDS -> runWithNames(seed, drawSharedNodes(seed));
+      case NAMED_ARCHIVE_SEEDS -> runWithNames(seed, settings.withArchive(seed));
       case OVERRUN_OF_A_BACKLOG -> runOnThreeNodes(seed, Search::overrunBacklog);
       case POWER_LOSS_AFTER_TAKEOVER ->
           runScript(
@@ -69,6 +73,10 @@ enum Search {
       case POWER_LOSS_IN_ARCHIVE_CHANGE ->
           runScript(seed, PowerLossScripts::losePowerInArchiveChange);
     };
+  }
+
+  private static List<Violation> runWithNames(long seed, RunSettings settings) {
+    return RandomRun.usesNames(seed) ? runProfile(seed, settings, Profile.HARSH) : List.of();
   }
 
   /** Skips the seeds whose number of archives does not meet {@code archiveCountFilter}. */
@@ -136,6 +144,8 @@ enum Search {
           HARSH_SEEDS,
           ARCHIVE_SEEDS,
           TAKEOVER_SEEDS,
+          NAMED_SEEDS,
+          NAMED_ARCHIVE_SEEDS,
           FOUR_ARCHIVE_SEEDS,
           NON_ARCHIVING_VOTER_SEEDS ->
           2000;
