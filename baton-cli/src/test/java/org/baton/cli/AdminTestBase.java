@@ -1,5 +1,6 @@
 package org.baton.cli;
 
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -73,8 +74,12 @@ abstract class AdminTestBase {
   }
 
   Member startMember(String name) throws Exception {
+    return startMember(name, builder -> builder);
+  }
+
+  Member startMember(String name, UnaryOperator<MemberConfig.Builder> settings) throws Exception {
     MemberConfig config =
-        MemberConfig.builder(GROUP, "127.0.0.1:0")
+        settings.apply(MemberConfig.builder(GROUP, "127.0.0.1:0"))
             .memoryOnly()
             .name(name)
             .seeds(members.stream().map(member -> member.getSelf().address()).toList())

@@ -101,6 +101,7 @@ class ConfigFileTest {
           retention = "1MiB" | retention (line 5) 1048576 is below send-buffer
           snapshot-interval = "0B" | snapshot-interval (line 5) 0 is not positive
           batch-interval = "20s" | batch-interval (line 5) 20000 ms is outside 0 to 100 ms
+          zone = "east 1" | zone (line 5) 'east 1' is not 1 to 64 ASCII letters
           seeds = ["localhost"] | seed (line 5) 'localhost' is not host:port
           seeds = ["tcp://localhost:1"] | seed (line 5) 'tcp://localhost:1' is not host:port
           history-age = "P1Y" | line 5: history-age: 'P1Y' is not an ISO 8601 duration

@@ -38,6 +38,23 @@ class InspectionCommandsTest extends AdminTestBase {
   }
 
   @Test
+  void statusListsZonesAndWarns() throws Exception {
+    assertThat(run("status").output()).doesNotContain("ZONE");
+
+    Member member = startMember("d", builder -> builder.host("other").zone("East-1"));
+
+    await()
+        .untilAsserted(
+            () -> {
+              CommandResult result = run("status").assertExitCode(0);
+              assertThat(result.output()).containsPattern("\\(none\\) +3 +0 +2\\s+east-1 +1 +0 +1");
+              assertThat(result.errors())
+                  .contains("warning: the loss of the hosts without a zone, with 3 of the 4 members, stops");
+              assertThat(member.getZoneStatus().zones().getLast().members()).containsExactly(member.getSelf());
+            });
+  }
+
+  @Test
   void latencyShowsTheStagesOnceAMessageIsDelivered() {
     assertThat(run("latency").assertExitCode(0).output()).startsWith("no message in the last");
 

@@ -1,5 +1,8 @@
 package org.baton.distribution;
 
+import org.baton.core.platform.Release;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -11,8 +14,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs two builds in one group, on real processes, and checks every invariant. */
 @Timeout(value = 400, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class UpgradeScenarioTest {
+  private static final int MISSING_COMMIT_EXIT_CODE = 3;
+
   /** Host 0 has both releases when all members are killed, and they restart on another mix. */
-  private static final String SCENARIO =
+  private static final String RESTART_SCENARIO =
       """
       {"members": 6, "members_per_host": 2, "duration_s": 13,
        "rate": [{"at_s": 0, "messages_per_s": 500}],
@@ -28,21 +33,69 @@ class UpgradeScenarioTest {
        "expect": {"invariants": ["total_order", "accepted_delivered"]}}
       """;
 
-  @Test
-  void mixedGroupSwapsRestartsAndIsFinalized(@TempDir Path directory) throws Exception {
-    Installation oldBuild = Installation.extractTo(directory.resolve("old"));
-    Installation newBuild = NextRelease.extractTo(directory.resolve("new"));
+  /** The leader crashes while the releases are mixed, and one host goes back. */
+  private static final String ROLLING_SCENARIO =
+      """
+      {"members": 6, "members_per_host": 2, "duration_s": 9,
+       "rate": [{"at_s": 0, "messages_per_s": 2000}],
+       "events": [
+         {"at_s": 1, "action": "upgrade", "target": [2, 4], "scope": "host"},
+         {"at_s": 2, "action": "swap", "module": "total_order", "expect": {"outcome": "complete"}},
+         {"at_s": 4, "action": "kill", "target": "leader"},
+         {"at_s": 5, "action": "restart"},
+         {"at_s": 6, "action": "upgrade", "target": 2, "scope": "host", "build": "old"},
+         {"at_s": 7, "action": "upgrade"},
+         {"at_s": 8, "action": "finalize"}],
+       "expect": {"invariants": ["total_order", "accepted_delivered"], "max_unexpected_evictions": 0}}
+      """;
 
+  @TempDir Path directory;
+
+  @Test
+  void previousReleaseIsUpgradedWhileItRuns() throws Exception {
+    Path oldBuild = buildPreviousRelease();
+
+    assertThat(runScenario(ROLLING_SCENARIO, oldBuild, Installation.extractTo(directory.resolve("new"))))
+        .contains("the group is at feature level " + Release.CURRENT.maxLevel());
+  }
+
+  @Test
+  void mixWithThePreviousReleaseRestartsFromDisk() throws Exception {
+    Path oldBuild = buildPreviousRelease();
+
+    assertThat(runScenario(RESTART_SCENARIO, oldBuild, Installation.extractTo(directory.resolve("new"))))
+        .contains("started from disk", "the group is at feature level " + Release.CURRENT.maxLevel());
+  }
+
+  @Test
+  void mixWithAPatchedNextReleaseRestartsFromDisk() throws Exception {
+    Path oldBuild = Installation.extractTo(directory.resolve("old")).resolve("");
+
+    assertThat(runScenario(RESTART_SCENARIO, oldBuild, NextRelease.extractTo(directory.resolve("new"))))
+        .contains("started from disk", "the group is at feature level " + NextRelease.LEVEL);
+  }
+
+  /** Skips the test in a checkout without the history. */
+  private static Path buildPreviousRelease() throws Exception {
+    Path home = Path.of(System.getProperty("baton.home"));
+    String level = Integer.toString(Release.CURRENT.minLevel());
+    var builder = new ProcessBuilder(home.resolve("bin/build-level").toString(), level);
+    Process process = builder.redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assumeFalse(process.waitFor() == MISSING_COMMIT_EXIT_CODE, output);
+    assertThat(process.exitValue()).as(output).isZero();
+    return home.resolve("target/level-" + level);
+  }
+
+  private String runScenario(String scenario, Path oldBuild, Installation newBuild) throws Exception {
     String output =
         newBuild.runCommand(
             "scenario",
             "run",
-            Files.writeString(directory.resolve("upgrade.json"), SCENARIO).toString(),
-            "--old-build=" + oldBuild.resolve(""),
+            Files.writeString(directory.resolve("upgrade.json"), scenario).toString(),
+            "--old-build=" + oldBuild,
             "--output-directory=" + directory.resolve("output"));
-
-    assertThat(output)
-        .contains("started from disk", "the group is at feature level " + NextRelease.LEVEL)
-        .doesNotContain("(failed)");
+    assertThat(output).doesNotContain("(failed)");
+    return output;
   }
 }
