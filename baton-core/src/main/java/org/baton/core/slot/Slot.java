@@ -2,6 +2,7 @@ package org.baton.core.slot;
 
 import java.util.List;
 import org.baton.core.state.Command;
+import org.baton.spi.codec.Since;
 import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
 
@@ -10,6 +11,7 @@ import org.baton.spi.service.Round;
  *
  * @param previousRound the round of the slot before this one
  * @param stateHash that of the proposer after {@link #getStateSlot}. See {@link StateHashes}
+ * @param timeMicros the group time that the proposer has read, or 0
  */
 public record Slot(
     Round round,
@@ -19,10 +21,15 @@ public record Slot(
     RunSequence runs,
     List<Command> commands,
     long stateAge,
-    int stateHash) {
+    int stateHash,
+    @Since(2) long timeMicros) {
   /** Returns the last slot that the proposer had executed. */
   public long getStateSlot() {
     return index - stateAge;
+  }
+
+  public boolean hasTick() {
+    return commands.contains(new Command.Tick());
   }
 
   public Cut getCut() {

@@ -298,7 +298,8 @@ public final class Startup {
       start =
           EpochStart.startGeneration(
               start.state().startGeneration(self, release, List.of(), durability),
-              Optional.empty());
+              Optional.empty(),
+              0);
     }
     node.enter(start);
   }

@@ -25,6 +25,7 @@ import org.baton.core.state.Removal;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.RelayedChannel;
+import org.baton.core.timing.GroupClock;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
@@ -45,6 +46,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   private final NodeStream stream;
   private final PeerLiveness.Events events;
   private final LivenessTable table;
+  private final GroupClock groupClock;
   private final FollowerMonitor followers;
   private final RelayRouter router;
   private final RelayedChannel<Heartbeat> channel;
@@ -73,6 +75,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     this.stream = context.require(NodeStream.SERVICE);
     this.events = context.getNotifier(PeerLiveness.SERVICE);
     this.table = new LivenessTable(self, platform::nanoTime, clock::getNanos);
+    this.groupClock = local.groupClock();
     this.followers = new FollowerMonitor(context.require(NodeMembers.SERVICE));
     this.router = new RelayRouter(context, local, table);
     this.channel =
@@ -103,6 +106,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     if (newRoster != roster) {
       roster = newRoster;
       epoch = state.getEpoch();
+      groupClock.setSingleHost(newRoster.getVoters().stream().allMatch(this::isOnOwnHost));
       table.updateMembers(state.membership().voters(), this::isInRoster);
       clearDownOfGrownNodes(state.membership());
       table.recordOwnAnswer(platform.nanoTime(), followers.listRunningMembers());
@@ -264,6 +268,10 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     }
     if (isInRoster(source)) {
       table.recordHeartbeat(source, heartbeat);
+      if (heartbeat.epochMicros() != 0 && !isOnOwnHost(source) && table.hasOwnEcho(heartbeat)) {
+        groupClock.recordSample(
+            source.host(), heartbeat.epochMicros(), heartbeat.echoNanos().orElseThrow());
+      }
       renewLease();
     }
     if (source.equals(roster.getLeader()) && !roster.getCoordinators().contains(self)) {
@@ -298,7 +306,8 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
             majorityAgeNanos,
             getTiming().roundTripNanos(),
             members,
-            table.hasJustResumed()));
+            table.hasJustResumed(),
+            platform.getEpochMicros()));
   }
 
   private void countAnswers() {
@@ -347,6 +356,10 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
         .flatMap(learner -> membership.findNodeOf(learner.id()).stream())
         .forEach(node -> table.getState(node.toPeer()).clearDown());
     learners = membership.learners();
+  }
+
+  private boolean isOnOwnHost(Peer node) {
+    return node.host().equals(self.host());
   }
 
   private boolean isInRoster(Peer node) {
