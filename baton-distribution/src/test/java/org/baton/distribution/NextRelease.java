@@ -23,12 +23,12 @@ final class NextRelease {
       List.of(
           new SourcePatch("platform/Release", ", " + (LEVEL - 1) + ");", ", " + LEVEL + ");"),
           // Each slot has an appended field, which a node demands exactly at the new level.
-          new SourcePatch("slot/Slot", "int stateHash", "int stateHash, " + SINCE + " long time"),
-          new SourcePatch("node/log/Replica", "hashes.getLastHash()", "hashes.getLastHash(), 7"),
+          new SourcePatch("slot/Slot", "long timeMicros)", "long timeMicros, " + SINCE + " long marker)"),
+          new SourcePatch("node/log/Replica", "  timeMicros);", "  timeMicros, 7);"),
           new SourcePatch(
               "node/execution/DeliveryModule",
               "execute(slot, current);",
-              "if ((slot.time() == 7) != (current.state().getLevel() == %d)) { throw new AssertionError(slot); } execute(slot, current);"
+              "if ((slot.marker() == 7) != (current.state().getLevel() == %d)) { throw new AssertionError(slot); } execute(slot, current);"
                   .formatted(LEVEL)),
           // A swap has another effect on the replicated and stored state.
           new SourcePatch(
