@@ -23,6 +23,13 @@ public interface PeerLiveness {
   /** Sends one probe to each of {@code nodes}. Only a subject can become overdue or silent. */
   void probeNow(List<Peer> nodes);
 
+  /**
+   * Probes a subject that some node's failure detector suspects, which is silent as soon as that
+   * probe is overdue. Has no effect for 1 s after a change of the roster, which bounds the rate of
+   * the role changes that a detector causes.
+   */
+  void verifySuspicion(Peer node);
+
   /** Returns the timeouts for the current round trip. */
   TimingConfig getTiming();
 

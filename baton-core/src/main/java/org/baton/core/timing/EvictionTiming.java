@@ -26,21 +26,21 @@ public record EvictionTiming(long minRoundTripNanos) {
     return getConfirmingSilenceNanos() - minRoundTripNanos / 2;
   }
 
-  /** Returns the silence that evicts a node, which is shorter if a failure detector suspects it. */
-  public long getEvictionSilenceNanos(boolean isSuspected) {
-    return convertToSilence(getEvictionGapNanos(isSuspected));
+  /** Returns the silence that evicts a node. See {@link #getEvictionGapNanos}. */
+  public long getEvictionSilenceNanos(long detectorTimeoutNanos) {
+    return convertToSilence(getEvictionGapNanos(detectorTimeoutNanos));
+  }
+
+  /** Limits the failure detector's timeout to what the guarantees allow: 1.5 to 4 s. */
+  public long getEvictionGapNanos(long detectorTimeoutNanos) {
+    return Math.clamp(
+        detectorTimeoutNanos, TIMING.getMaxHealthySilenceNanos(), getLatestCommitGapNanos());
   }
 
   /** Returns the gap from which a view without the node must be prepared, to meet the deadline. */
   public long getPreparationGapNanos() {
     long gapNanos = getLatestCommitGapNanos() - PREPARATION_ROUND_TRIPS * minRoundTripNanos;
     return Math.max(gapNanos, TIMING.getStallTimeoutNanos());
-  }
-
-  private long getEvictionGapNanos(boolean isSuspected) {
-    return Math.min(
-        isSuspected ? TIMING.getMinEvictionSilenceNanos() : TIMING.getMaxEvictionSilenceNanos(),
-        getLatestCommitGapNanos());
   }
 
   /** Leaves time for one tolerated pause, as far as the round trip allows. */

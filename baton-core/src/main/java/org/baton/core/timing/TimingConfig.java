@@ -24,9 +24,6 @@ public record TimingConfig(
     checkRelation(getHeartbeatIntervalNanos() > 0, "the heartbeat interval must be positive");
     checkRelation(roundTripNanos >= 0, "roundTripNanos must not be negative");
     checkRelation(
-        getMinEvictionSilenceNanos() <= getMaxEvictionSilenceNanos(),
-        "the minimum eviction silence must not exceed the maximum");
-    checkRelation(
         getMajorityLeaseNanos() > 2 * getMaxHealthySilenceNanos(),
         "the majority lease must outlast a pause of its grantor and one of its holder");
   }
@@ -91,16 +88,13 @@ public record TimingConfig(
     return toleratedPauseNanos + getGracePeriodNanos();
   }
 
-  /** Returns the silence below which no failure detector can evict: 2 s. */
-  public long getMinEvictionSilenceNanos() {
+  /** Returns how long a symptom must last before it counts as a fault: 2 s. */
+  public long getPersistentFaultNanos() {
     return getMaxHealthySilenceNanos() + getGracePeriodNanos();
   }
 
-  /**
-   * Returns the silence that evicts without a failure detector's suspicion: 2.5 s. The other half
-   * of the deadline is for a failover and the view change.
-   */
-  public long getMaxEvictionSilenceNanos() {
+  /** Returns how long the last report of a member that is not in the view counts: 2.5 s. */
+  public long getReportExpiryNanos() {
     return removalDeadlineNanos / 2;
   }
 

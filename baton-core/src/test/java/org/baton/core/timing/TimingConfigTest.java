@@ -12,7 +12,7 @@ class TimingConfigTest {
   @CsvSource({
     "0, 5000, 0, heartbeat interval",
     "1000, 5000, -1, roundTripNanos",
-    "1000, 3900, 0, eviction silence",
+    "1000, 3900, 0, majority lease",
     "1000, 4400, 0, majority lease"
   })
   void rejectsInconsistentValues(

@@ -44,6 +44,7 @@ public final class HeartbeatDetector implements ProtocolModule {
 
   @Override
   public void start() {
+    watchlist.start();
     runPeriod();
   }
 

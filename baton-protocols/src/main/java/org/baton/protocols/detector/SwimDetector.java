@@ -61,6 +61,7 @@ public final class SwimDetector implements ProtocolModule {
 
   @Override
   public void start() {
+    watchlist.start();
     runPeriod();
   }
 

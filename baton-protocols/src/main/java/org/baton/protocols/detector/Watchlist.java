@@ -1,5 +1,7 @@
 package org.baton.protocols.detector;
 
+import java.util.Set;
+import java.util.HashSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -29,6 +31,7 @@ import org.baton.spi.service.Transport;
 final class Watchlist implements FailureDetector {
   private static final int MAX_SUBJECT_COUNT = 2 * ObserverRing.MAX_DISTANCE;
   private static final long TIMEOUT_MILLIS_PER_COLOCATED_MEMBER = 10;
+  private static final int DEFAULT_EVICTION_MILLIS = 2000;
   private static final long MAX_PERIOD_NANOS = SECONDS.toNanos(1);
 
   /** Extra time for a subject that has never been heard, whose link needs a handshake. */
@@ -70,9 +73,14 @@ final class Watchlist implements FailureDetector {
   private final ObserverRing ring;
   private final List<Peer> ownSubjects;
   private final SuspicionTimeout timeout;
+  private final long evictionNanos;
   private final Clock clock;
   private final Transport transport;
   private final FailureDetector.Events events;
+
+  /** Those whose {@link #reportSilence} has reached the timeout. They need not be subjects. */
+  private final Set<Peer> silentMembers = new HashSet<>();
+
   private Map<Peer, Subject> subjects = new LinkedHashMap<>();
   private boolean isStale = true;
 
@@ -88,6 +96,10 @@ final class Watchlist implements FailureDetector {
     this.events = context.getNotifier(FailureDetector.SERVICE);
     context.subscribe(Transport.SERVICE, this::suspect);
     context.provide(FailureDetector.SERVICE, this);
+    int defaultMillis =
+        parameters.getString("timeout_ms", "").isEmpty() ? DEFAULT_EVICTION_MILLIS : 0;
+    this.evictionNanos =
+        MILLISECONDS.toNanos(parameters.getInt("eviction_ms", defaultMillis, 0, 600_000));
   }
 
   /** Members of one host share its cores, so the default bounds the heartbeats per host. */
@@ -96,6 +108,10 @@ final class Watchlist implements FailureDetector {
     roster.getMembers().forEach(member -> memberCounts.merge(member.host(), 1, Integer::sum));
     return Math.clamp(
         TIMEOUT_MILLIS_PER_COLOCATED_MEMBER * Collections.max(memberCounts.values()), 100, 1000);
+  }
+
+  void start() {
+    events.onEvictionTimeoutDeclared(evictionNanos);
   }
 
   /** Returns the members that monitor this one. */
@@ -152,6 +168,7 @@ final class Watchlist implements FailureDetector {
     if (subject.isSuspected) {
       subject.isSuspected = false;
       isStale = true;
+      silentMembers.remove(member);
       events.onTrust(member);
     }
   }
@@ -160,6 +177,18 @@ final class Watchlist implements FailureDetector {
   public void refute(Peer suspect) {
     extendTimeout();
     confirm(suspect);
+  }
+
+  @Override
+  public void reportSilence(Peer member, long silenceNanos) {
+    if (silenceNanos >= getTimeoutNanos()) {
+      if (silentMembers.add(member)) {
+        events.onSuspect(member);
+      }
+    } else if (silentMembers.remove(member)
+        && !(subjects.containsKey(member) && subjects.get(member).isSuspected)) {
+      events.onTrust(member);
+    }
   }
 
   private void selectSubjects() {

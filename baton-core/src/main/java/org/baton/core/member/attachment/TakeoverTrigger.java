@@ -31,7 +31,7 @@ public final class TakeoverTrigger {
       TimingConfig.DEFAULT.getHeartbeatIntervalNanos() + SUSPICION_NANOS;
 
   /** A term that ends sooner is short, and one that lasts this long ends the backoff. */
-  private static final long MIN_TERM_NANOS = TimingConfig.DEFAULT.getMinEvictionSilenceNanos();
+  private static final long MIN_TERM_NANOS = TimingConfig.DEFAULT.getPersistentFaultNanos();
 
   /** Leaves a successor a second to answer, before its node is evicted. */
   private static final long MAX_BACKOFF_NANOS = 8 * TAKEOVER_TIMEOUT_NANOS;

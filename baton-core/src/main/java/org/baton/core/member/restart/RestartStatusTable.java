@@ -21,7 +21,7 @@ import org.baton.core.timing.TimingConfig;
 /** The recent statuses of the group's members, this one included, and their highest record. */
 final class RestartStatusTable {
   /** Above the interval at which a stalled member inquires. */
-  private static final long EXPIRY_NANOS = TimingConfig.DEFAULT.getMaxEvictionSilenceNanos();
+  private static final long EXPIRY_NANOS = TimingConfig.DEFAULT.getReportExpiryNanos();
 
   /** A status, and when its member was first and last heard. */
   record Entry(Peer member, RestartStatus status, long firstHeardNanos, long heardNanos) {

@@ -41,7 +41,7 @@ public final class StateTransfer implements ProtocolModule {
 
   private static final Logger LOG = PlainTextLogger.getLogger(StateTransfer.class);
   private static final long MIN_STALL_TIMEOUT_NANOS =
-      TimingConfig.DEFAULT.getMinEvictionSilenceNanos();
+      TimingConfig.DEFAULT.getPersistentFaultNanos();
   private static final long MAX_STALL_TIMEOUT_NANOS = SECONDS.toNanos(128);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
 

@@ -26,7 +26,7 @@ import org.baton.spi.Roster;
  */
 final class ModuleAudit {
   private static final long FAULT_DURATION_NANOS =
-      TimingConfig.DEFAULT.getMinEvictionSilenceNanos();
+      TimingConfig.DEFAULT.getPersistentFaultNanos();
   private static final long MAX_CHECKPOINT_GAP_NANOS =
       TimingConfig.DEFAULT.getHeartbeatIntervalNanos() * 3 / 2;
 

@@ -1,5 +1,6 @@
 package org.baton.core.node.health;
 
+import org.baton.core.service.PeerLiveness;
 import java.util.List;
 import java.util.Set;
 import org.baton.api.Peer;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class HealthModule implements ProtocolModule, Group.Events {
   private final Lanes lanes;
   private final Flow flow;
+  private final PeerLiveness liveness;
   private final FailureDetector detector;
   private final RelayedChannel<HealthMessage> channel;
   private final StatusTable statuses;
@@ -41,6 +43,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
   public HealthModule(ModuleContext context, LocalMember local) {
     this.lanes = context.require(Lanes.SERVICE);
     this.flow = context.require(Flow.SERVICE);
+    this.liveness = context.require(PeerLiveness.SERVICE);
     this.detector = context.require(FailureDetector.SERVICE);
     this.channel =
         new RelayedChannel<>(context, ChannelIds.HEALTH, HealthMessage.class, this::onMessage);
@@ -91,6 +94,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
         // A candidate records them too, so that its first slot as the leader can evict.
         if (statuses.recordStatus(source, status) && isCoordinator(roster)) {
           onStatus(source, status);
+          verifySuspicions(status, roster);
         }
       }
       case HealthMessage.Refutation(long suspectId) -> {
@@ -122,6 +126,15 @@ public final class HealthModule implements ProtocolModule, Group.Events {
     if (status.writtenPosition() > 0) {
       // This is how blocks get ordered even if no multicast module works.
       lanes.demand(new Cut(List.of(new BlockId(node.id(), status.writtenPosition()))), node.id());
+    }
+  }
+
+  private void verifySuspicions(Status status, Roster current) {
+    for (long suspectId : status.suspectIds()) {
+      Peer suspect = current.findMember(suspectId);
+      if (suspect != null) {
+        liveness.verifySuspicion(suspect);
+      }
     }
   }
 

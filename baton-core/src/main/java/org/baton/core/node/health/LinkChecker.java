@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Provides {@link LinkChecks}. It sends nothing unless the leader doubts the multicast module. */
 final class LinkChecker implements LinkChecks {
   /** A check needs two round trips. */
-  private static final long TIMEOUT_NANOS = TimingConfig.DEFAULT.getMinEvictionSilenceNanos();
+  private static final long TIMEOUT_NANOS = TimingConfig.DEFAULT.getPersistentFaultNanos();
 
   sealed interface Message {}
 

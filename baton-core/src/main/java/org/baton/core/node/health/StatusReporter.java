@@ -1,5 +1,6 @@
 package org.baton.core.node.health;
 
+import org.baton.core.service.Suspicions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -32,7 +33,7 @@ import org.baton.spi.service.Transport;
 import org.jspecify.annotations.Nullable;
 
 /** Sends this node's {@link Status} in answer to each probe, and when it has news. */
-final class StatusReporter implements FailureDetector.Events {
+final class StatusReporter {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
   private static final int MAX_SUSPECT_IDS = 64;
 
@@ -52,7 +53,7 @@ final class StatusReporter implements FailureDetector.Events {
   private final Timer selfReportTimer;
   private final MulticastGauge multicastGauge;
   private final NodeLatencies latencies = new NodeLatencies();
-  private final Set<Long> suspectIds = new LinkedHashSet<>();
+  private final Suspicions suspicions;
   private @Nullable Roster roster;
 
   private long epoch;
@@ -72,11 +73,12 @@ final class StatusReporter implements FailureDetector.Events {
     this.outbox = context.require(Outbox.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
+    this.suspicions = context.require(Suspicions.SERVICE);
     this.channel = channel;
     this.newsTimer = new Timer(context, this::reportNews);
     this.selfReportTimer = new Timer(context, this::reportToSelf);
     context.subscribe(Replacement.SERVICE, this::reportSoon);
-    context.subscribe(FailureDetector.SERVICE, this);
+    context.subscribe(Suspicions.SERVICE, this::reportSoon);
     context.subscribe(Transport.SERVICE, _ -> reportSoon());
     context.subscribe(PeerLiveness.SERVICE, (source, _, _) -> reportTo(List.of(source)));
     context.subscribe(NodeMembers.SERVICE, this::onRequest);
@@ -95,18 +97,6 @@ final class StatusReporter implements FailureDetector.Events {
     selfReportTimer.scheduleIfIdle(0);
   }
 
-  @Override
-  public void onSuspect(Peer node) {
-    if (suspectIds.add(node.id())) {
-      reportSoon();
-    }
-  }
-
-  @Override
-  public void onTrust(Peer node) {
-    suspectIds.remove(node.id());
-  }
-
   /** A fault of the network explains them. */
   void forgetMulticastFailures() {
     multicastGauge.reset();
@@ -114,7 +104,7 @@ final class StatusReporter implements FailureDetector.Events {
   }
 
   boolean suspects(long nodeId) {
-    return suspectIds.contains(nodeId);
+    return suspicions.listSuspectIds().contains(nodeId);
   }
 
   private void onRequest(long memberId, NodeRequest request) {
@@ -169,7 +159,7 @@ final class StatusReporter implements FailureDetector.Events {
         outbox.getStallNanos(),
         replacement.listFaults(),
         replacement.listStartedInstallationIds(),
-        listSuspectIds(current),
+        listSuspectIds(),
         collectSilences(),
         liveness.listResponsiveNodes().stream()
             .filter(node -> !current.isEligible(node))
@@ -197,9 +187,8 @@ final class StatusReporter implements FailureDetector.Events {
   }
 
   /** Lists the newest suspicions. */
-  private List<Long> listSuspectIds(Roster current) {
-    List<Long> ids = new ArrayList<>(suspectIds);
-    ids.removeIf(id -> current.getRank(id) < 0 || id == current.getSelf().id());
+  private List<Long> listSuspectIds() {
+    List<Long> ids = suspicions.listSuspectIds();
     return ids.subList(Math.max(ids.size() - MAX_SUSPECT_IDS, 0), ids.size());
   }
 }

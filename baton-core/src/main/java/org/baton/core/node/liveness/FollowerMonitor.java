@@ -1,5 +1,6 @@
 package org.baton.core.node.liveness;
 
+import java.util.function.LongUnaryOperator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -48,13 +49,14 @@ final class FollowerMonitor {
     silentRenewalCounts = counts;
   }
 
-  List<Removal> listFailedFollowers() {
+  /** {@code timeoutNanos} gives the silence that evicts a member id. */
+  List<Removal> listFailedFollowers(LongUnaryOperator timeoutNanos) {
     List<Removal> removals = new ArrayList<>();
     for (long memberId : members.listMemberIds()) {
       long silenceNanos = members.getSilenceNanos(memberId);
       if (members.hasExited(memberId)) {
         removals.add(new Removal(memberId, false, "its process has exited"));
-      } else if (silenceNanos >= TIMING.getMinEvictionSilenceNanos() && hadTimeToRun(memberId)) {
+      } else if (silenceNanos >= timeoutNanos.applyAsLong(memberId) && hadTimeToRun(memberId)) {
         String reason = "silent to its node for " + NANOSECONDS.toMillis(silenceNanos) + " ms";
         removals.add(new Removal(memberId, false, reason));
       }

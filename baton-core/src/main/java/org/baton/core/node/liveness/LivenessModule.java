@@ -1,5 +1,7 @@
 package org.baton.core.node.liveness;
 
+import org.baton.core.timing.EvictionTiming;
+import org.baton.core.stack.FixedModuleContext;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
@@ -46,6 +48,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   private final PeerLiveness.Events events;
   private final LivenessTable table;
   private final FollowerMonitor followers;
+  private final DetectorAdapter detector;
   private final RelayRouter router;
   private final RelayedChannel<Heartbeat> channel;
   private final Timer probeTimer;
@@ -55,6 +58,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   private List<Peer> learners = List.of();
   private long epoch;
   private long durableEpoch;
+  private long rosterChangeNanos;
 
   /** As of the last renewal of the lease. */
   private Map<Long, Long> silences = Map.of();
@@ -63,7 +67,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
 
   private boolean isRemoved;
 
-  public LivenessModule(ModuleContext context, LocalMember local) {
+  public LivenessModule(FixedModuleContext context, LocalMember local) {
     this.self = local.self();
     this.platform = local.platform();
     this.clock = context.require(Clock.SERVICE);
@@ -74,6 +78,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     this.events = context.getNotifier(PeerLiveness.SERVICE);
     this.table = new LivenessTable(self, platform::nanoTime, clock::getNanos);
     this.followers = new FollowerMonitor(context.require(NodeMembers.SERVICE));
+    this.detector = new DetectorAdapter(context, this);
     this.router = new RelayRouter(context, local, table);
     this.channel =
         new RelayedChannel<>(context, ChannelIds.HEARTBEATS, Heartbeat.class, this::onHeartbeat);
@@ -103,6 +108,8 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     if (newRoster != roster) {
       roster = newRoster;
       epoch = state.getEpoch();
+      rosterChangeNanos = clock.getNanos();
+      detector.updateRoster(state.membership(), newRoster);
       table.updateMembers(state.membership().voters(), this::isInRoster);
       clearDownOfGrownNodes(state.membership());
       table.recordOwnAnswer(platform.nanoTime(), followers.listRunningMembers());
@@ -138,6 +145,21 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
           table.recordProbe(node, nowNanos);
         }
       }
+    }
+  }
+
+  @Override
+  public void verifySuspicion(Peer node) {
+    long nowNanos = clock.getNanos();
+    PeerState state = table.getState(node);
+    if (subjects.contains(node)
+        && !node.equals(self)
+        && requireNonNull(roster).isEligible(node)
+        && nowNanos - rosterChangeNanos >= getTiming().toleratedPauseNanos()
+        && nowNanos - state.getSuspicionNanos() >= getTiming().getHeartbeatIntervalNanos()
+        && !isUnheardSinceSuspicion(state)) {
+      state.recordSuspicion(nowNanos);
+      probeNow(List.of(node));
     }
   }
 
@@ -234,11 +256,17 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
 
   @Override
   public List<Removal> listFailedFollowers() {
-    return followers.listFailedFollowers();
+    var timing = new EvictionTiming(getMinRoundTripNanos());
+    return followers.listFailedFollowers(
+        id -> timing.getEvictionGapNanos(detector.getEvictionTimeoutNanos(detector.isSuspected(id))));
   }
 
   /** A node that has sent no frame to this one may still be opening its connection. */
   private boolean isSilent(PeerState state) {
+    if (isUnheardSinceSuspicion(state)
+        && clock.getNanos() - state.getSuspicionNanos() > getTiming().getResponseTimeoutNanos()) {
+      return true;
+    }
     if (table.isResponsive(state)) {
       return false;
     }
@@ -247,6 +275,11 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
             ? getTiming().getGracePeriodNanos()
             : getTiming().getResponseTimeoutNanos() - getMinRoundTripNanos() / 2;
     return state.isDown() || state.getSilenceNanos() >= minSilenceNanos;
+  }
+
+  private boolean isUnheardSinceSuspicion(PeerState state) {
+    return state.isSuspicionOpen()
+        && transport.getLastHeardNanos(state.getPeer()) < state.getSuspicionNanos();
   }
 
   private void probeSubjects() {

@@ -36,6 +36,7 @@ final class PeerState {
   private long lastAnswerNanos = NEVER;
   private long responsiveSinceNanos;
   private long waitingSinceNanos;
+  private long suspicionNanos = NEVER;
 
   PeerState(Peer peer) {
     this.peer = peer;
@@ -74,6 +75,19 @@ final class PeerState {
 
   long getResponsiveSinceNanos() {
     return responsiveSinceNanos;
+  }
+
+  long getSuspicionNanos() {
+    return suspicionNanos;
+  }
+
+  /** Tells whether the probe that verifies the last suspicion has had no answer. */
+  boolean isSuspicionOpen() {
+    return unansweredProbeNanos != NEVER && suspicionNanos > lastAnswerNanos;
+  }
+
+  void recordSuspicion(long runningNanos) {
+    suspicionNanos = runningNanos;
   }
 
   boolean isDown() {

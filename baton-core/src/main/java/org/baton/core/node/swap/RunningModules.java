@@ -199,6 +199,7 @@ final class RunningModules {
         installation.componentIds(),
         roster,
         () -> fixedRoles = new FixedRoles(installation.instanceId(), roster));
+    switchover.onModulesLaunched(installation.spec().kind());
   }
 
   boolean isRunning(Installation installation) {

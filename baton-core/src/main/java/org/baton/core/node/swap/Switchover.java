@@ -1,5 +1,6 @@
 package org.baton.core.node.swap;
 
+import org.baton.core.service.Suspicions;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -27,20 +28,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class Switchover implements Group.Events {
   private final List<BlockHeader> unreleasedBlocks = new ArrayList<>();
-  private final Set<Peer> suspects = new LinkedHashSet<>();
+  private final Suspicions suspicions;
   private final ReliableMulticast multicast;
   private @Nullable Roster routingRoster;
   private @Nullable Agreement order;
-  private FailureDetector.@Nullable Events detectorEvents;
   private @Nullable Roster roster;
   private long orderInstanceId;
 
   Switchover(FixedModuleContext context) {
+    this.suspicions = context.require(Suspicions.SERVICE);
     this.multicast = context.require(ReliableMulticast.SERVICE);
     context.subscribe(Leaves.SERVICE, (updated, _) -> routingRoster = updated);
     context.subscribe(Group.SERVICE, this);
     context.interceptRequests(Agreement.SERVICE, this::interceptOrder);
-    context.interceptNotifications(FailureDetector.SERVICE, this::interceptDetector);
   }
 
   /** Transfers what the previous provider left open to its successor. */
@@ -48,10 +48,16 @@ final class Switchover implements Group.Events {
     if (kind == ModuleKind.TOTAL_ORDER) {
       unreleasedBlocks.forEach(requireNonNull(order)::offerBlock);
     } else if (kind == ModuleKind.FAILURE_DETECTOR) {
-      suspects.forEach(requireNonNull(detectorEvents)::onTrust);
-      suspects.clear();
+      suspicions.resetDetector();
     } else if (routingRoster != null) {
       multicast.updateRoles(routingRoster);
+    }
+  }
+
+  /** A new instance trusts every node. */
+  void onModulesLaunched(ModuleKind kind) {
+    if (kind != ModuleKind.FAILURE_DETECTOR) {
+      suspicions.repeatSuspicions();
     }
   }
 
@@ -85,26 +91,6 @@ final class Switchover implements Group.Events {
       public void releaseBlocks(Cut cut) {
         unreleasedBlocks.removeIf(block -> cut.contains(block.getId()));
         next.releaseBlocks(cut);
-      }
-    };
-  }
-
-  /** Also drops repetitions, so subscribers see only changes. */
-  private FailureDetector.Events interceptDetector(FailureDetector.Events next) {
-    detectorEvents = next;
-    return new FailureDetector.Events() {
-      @Override
-      public void onSuspect(Peer member) {
-        if (suspects.size() < Membership.MAX_MEMBERS && suspects.add(member)) {
-          next.onSuspect(member);
-        }
-      }
-
-      @Override
-      public void onTrust(Peer member) {
-        if (suspects.remove(member)) {
-          next.onTrust(member);
-        }
       }
     };
   }

@@ -1,5 +1,6 @@
 package org.baton.core.node.view;
 
+import org.baton.core.service.Suspicions;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -60,12 +61,14 @@ final class EvictionPolicy {
   private final Peer delegate;
   private final PeerLiveness liveness;
   private final Statuses statuses;
+  private final Suspicions suspicions;
   private final Flow flow;
   private final Clock clock;
 
   EvictionPolicy(ModuleContext context, Peer delegate) {
     this.delegate = delegate;
     this.liveness = context.require(PeerLiveness.SERVICE);
+    this.suspicions = context.require(Suspicions.SERVICE);
     this.flow = context.require(Flow.SERVICE);
     this.clock = context.require(Clock.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
@@ -92,10 +95,12 @@ final class EvictionPolicy {
               && !liveness.isReconnecting()
               && isConfirmed(observers, responsiveVoters))
           || silenceNanos >= timing.getProgressTimeoutNanos()) {
-        failedNodes.add(node);
-        isAnyDue = isAnyDue || isDue(node, maxSilenceNanos, reports);
+        if (isDue(node, maxSilenceNanos + timing.getGracePeriodNanos(), reports)) {
+          failedNodes.add(node);
+          isAnyDue = isAnyDue || isDue(node, maxSilenceNanos, reports);
+        }
       } else if (observers.refutingCount >= Math.max(observers.confirming.size(), 1)) {
-        isLeaderFaulty |= silenceNanos >= timing.getMinEvictionSilenceNanos();
+        isLeaderFaulty |= silenceNanos >= timing.getPersistentFaultNanos();
       }
     }
     List<Removal> removals = new ArrayList<>();
@@ -147,8 +152,10 @@ final class EvictionPolicy {
   List<Removal> listImpendingRemovals(Membership membership, Roster roster) {
     long minNanos = getEvictionTiming().getPreparationGapNanos();
     long maxNanos =
-        liveness.getTiming().getMaxEvictionSilenceNanos() + liveness.getMinRoundTripNanos();
-    return minNanos >= maxNanos
+        getEvictionTiming().getEvictionGapNanos(Long.MAX_VALUE)
+            + liveness.getTiming().getGracePeriodNanos()
+            + liveness.getMinRoundTripNanos();
+    return liveness.getMinRoundTripNanos() < liveness.getTiming().getHeartbeatIntervalNanos()
         ? List.of()
         : roster.getVoters().stream()
             .filter(node -> liveness.getUnansweredNanos(node) >= minNanos)
@@ -213,8 +220,9 @@ final class EvictionPolicy {
   private boolean isDue(Peer node, long silenceNanos, Map<Peer, Status> reports) {
     boolean isSuspected =
         reports.values().stream().anyMatch(status -> status.suspectIds().contains(node.id()));
+    long timeoutNanos = suspicions.getEvictionTimeoutNanos(isSuspected);
     return liveness.isDown(node)
-        || silenceNanos >= getEvictionTiming().getEvictionSilenceNanos(isSuspected);
+        || silenceNanos >= getEvictionTiming().getEvictionSilenceNanos(timeoutNanos);
   }
 
   private List<Removal> listRemovals(Peer node, Membership membership) {
