@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.baton.api.Member;
 import org.baton.api.Refusal;
+import org.baton.api.ZoneStatus;
 import org.baton.core.latency.LatencyHistogram;
 import org.baton.core.latency.Stage;
 import org.baton.core.member.diagnostics.Diagnostics;
@@ -73,6 +74,9 @@ public interface ManagedMember extends Member {
 
   /** Returns the last state that no crash can undo, if this member knows one. */
   Optional<GroupState> findDurableState();
+
+  @Override
+  ZoneStatus getZoneStatus();
 
   default UpgradeStatus getUpgradeStatus() {
     return findDurableState().map(UpgradeStatus::of).orElse(UpgradeStatus.UNKNOWN);

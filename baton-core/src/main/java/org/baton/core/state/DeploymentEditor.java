@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.baton.api.ModuleComparison;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
@@ -111,7 +112,13 @@ final class DeploymentEditor {
   /** Gives a running trial new instances. Its approvals stand. */
   void restartTrial() {
     if (swap != null && swap.isInTrial()) {
-      swap = new PendingSwap(swap.proposal(), swap.modules(), swap.approvals(), reserveTrialIds());
+      swap =
+          new PendingSwap(
+              swap.proposal(),
+              swap.modules(),
+              swap.approvals(),
+              reserveTrialIds(),
+              swap.comparisons());
     }
   }
 
@@ -125,6 +132,13 @@ final class DeploymentEditor {
   void startSwap(SwapProposal proposal) {
     if (history.findRecord(proposal, orderedIndex).isPresent()) {
       return;
+    }
+    if (swap != null
+        && swap.proposal().shadowNanos() > 0
+        && proposal.mode() == SwapRequest.Mode.ROLLBACK
+        && !rollbackModules.isEmpty()) {
+      abortPendingSwap(
+          "the rollback " + proposal.id() + " does not wait for the end of its shadow");
     }
     List<ModuleSpec> modules =
         proposal.mode() == SwapRequest.Mode.ROLLBACK ? rollbackModules : proposal.modules();
@@ -147,12 +161,20 @@ final class DeploymentEditor {
       Set<Long> approvals = new LinkedHashSet<>(swap.approvals());
       approvals.addAll(approval.ranks().selectIds(membership.voters()));
       swap =
-          new PendingSwap(swap.proposal(), swap.modules(), List.copyOf(approvals), swap.trialId());
+          new PendingSwap(
+              swap.proposal(),
+              swap.modules(),
+              List.copyOf(approvals),
+              swap.trialId(),
+              approval.comparisons().isEmpty() ? swap.comparisons() : approval.comparisons());
     }
   }
 
   void abortSwap(Command.AbortSwap abort) {
     if (isPending(abort.swapId())) {
+      PendingSwap aborted = requireNonNull(swap);
+      swap =
+          new PendingSwap(aborted.proposal(), aborted.modules(), List.of(), 0, abort.comparisons());
       abortPendingSwap(abort.reason());
     }
   }
@@ -191,24 +213,27 @@ final class DeploymentEditor {
         keepUnchangedInstances(replaced);
       }
     } else {
-      replaceModules(pending.modules());
+      replaceModules(pending.modules(), pending.comparisons());
     }
     updateJarProposals(pending.proposal());
     record(pending, SwapRecord.State.COMPLETED, "");
   }
 
   /** A module that replaces itself keeps its predecessor as the target of a rollback. */
-  private void replaceModules(List<ModuleSpec> modules) {
+  private void replaceModules(List<ModuleSpec> modules, List<ModuleComparison> comparisons) {
     List<ModuleSpec> replacedModules = new ArrayList<>();
     for (ModuleSpec module : modules) {
       Installation current = getInstallation(module.kind());
+      Optional<ModuleComparison> trial = current.trial();
       if (module.equals(current.spec())) {
         install(module, current.fallback());
       } else {
+        trial = comparisons.stream().filter(it -> it.kind() == module.kind()).findAny();
         install(module, current.spec());
         keepUnchangedInstances(current);
         replacedModules.add(current.spec());
       }
+      installations.put(module.kind(), getInstallation(module.kind()).withTrial(trial));
     }
     if (!replacedModules.isEmpty()) {
       rollbackModules = List.copyOf(replacedModules);
@@ -289,7 +314,8 @@ final class DeploymentEditor {
             List.of(failed.fallback()),
             SwapRecord.State.ROLLED_BACK,
             orderedIndex,
-            failed.spec() + " failed: " + fault.reason()),
+            failed.spec() + " failed: " + fault.reason(),
+            fault.comparisons()),
         SwapRequest.Mode.ROLLBACK,
         SwapProposal.UNSIGNED);
   }
@@ -351,7 +377,13 @@ final class DeploymentEditor {
     SwapProposal proposal = subject.proposal();
     record(
         new SwapRecord(
-            proposal.id(), proposal.requester(), subject.modules(), state, orderedIndex, reason),
+            proposal.id(),
+            proposal.requester(),
+            subject.modules(),
+            state,
+            orderedIndex,
+            reason,
+            subject.comparisons()),
         proposal.mode(),
         proposal.expiryMillis());
   }

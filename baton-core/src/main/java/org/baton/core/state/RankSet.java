@@ -10,13 +10,7 @@ public record RankSet(List<Long> words) {
   public static RankSet of(int... ranks) {
     BitSet bits = new BitSet();
     Arrays.stream(ranks).forEach(bits::set);
-    return copyOf(bits);
-  }
-
-  RankSet union(RankSet other) {
-    BitSet bits = toBitSet();
-    bits.or(other.toBitSet());
-    return copyOf(bits);
+    return new RankSet(Arrays.stream(bits.toLongArray()).boxed().toList());
   }
 
   /** Returns the ids of those of {@code voters} whose index is in this set. */
@@ -24,10 +18,6 @@ public record RankSet(List<Long> words) {
     return toBitSet().get(0, voters.size()).stream()
         .mapToObj(rank -> voters.get(rank).id())
         .toList();
-  }
-
-  private static RankSet copyOf(BitSet bits) {
-    return new RankSet(Arrays.stream(bits.toLongArray()).boxed().toList());
   }
 
   private BitSet toBitSet() {

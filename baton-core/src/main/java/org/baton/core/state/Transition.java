@@ -101,12 +101,14 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.RecordArchives _,
             Command.Credit _,
             Command.Barrier _,
+            Command.Tick _,
             Command.MarkRecord _ -> {}
         case Command.RecordDelegate takeover -> {
           Membership changed = MembershipRules.recordDelegate(membership, takeover);
           hasNewDelegate |= !changed.equals(membership);
           membership = changed;
         }
+        case Command.RecordZone zone -> membership = MembershipRules.recordZone(membership, zone);
         case Command.ChangeRoles change ->
             membership = MembershipRules.changeRoles(membership, change);
         case Command.Recover recovery -> membership = MembershipRules.recover(membership, recovery);

@@ -26,6 +26,7 @@ import org.baton.api.Roles;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.View;
+import org.baton.api.ZoneStatus;
 import org.baton.core.assembly.ManagedMember;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.node.health.GroupLatency;
@@ -181,6 +182,7 @@ class AdminProtocolTest {
         (_, method, arguments) ->
             switch (method.getName()) {
               case "getUpgradeStatus" -> UpgradeStatus.UNKNOWN;
+              case "getZoneStatus" -> ZoneStatus.NONE;
               case "findDurableState" -> Optional.empty();
               case "getSelf" -> self;
               case "getStatus" -> createStatus(hasMajority);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.baton.api.SinceLevel;
 import org.baton.core.platform.Release;
 import org.baton.spi.codec.Since;
 
@@ -36,6 +37,10 @@ final class Samples {
   }
 
   static boolean existsAt(AnnotatedElement element, int level) {
+    SinceLevel apiSince = element.getAnnotation(SinceLevel.class);
+    if (apiSince != null) {
+      return apiSince.value() <= level;
+    }
     Since since = element.getAnnotation(Since.class);
     return since == null || since.value() <= level;
   }

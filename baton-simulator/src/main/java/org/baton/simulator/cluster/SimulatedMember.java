@@ -26,6 +26,7 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.api.View;
+import org.baton.api.ZoneStatus;
 import org.baton.checker.FinalViews;
 import org.baton.checker.history.History;
 import org.baton.checker.history.HistoryRecorder;
@@ -159,6 +160,10 @@ public final class SimulatedMember {
   /** Acts as an operator. Only the leader executes the request. */
   public CompletableFuture<Optional<String>> requestEviction(SimulatedMember target) {
     return member.requestEviction(target.getSelf().id(), "an operator evicted it");
+  }
+
+  public ZoneStatus getZoneStatus() {
+    return member.getZoneStatus();
   }
 
   public UpgradeStatus getUpgradeStatus() {

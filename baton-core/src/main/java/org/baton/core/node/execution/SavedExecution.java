@@ -3,6 +3,7 @@ package org.baton.core.node.execution;
 import java.util.List;
 import java.util.Map;
 import org.baton.core.slot.Position;
+import org.baton.spi.codec.Since;
 import org.baton.spi.service.BlockId;
 
 /**
@@ -10,9 +11,14 @@ import org.baton.spi.service.BlockId;
  *
  * @param position the last executed slot
  * @param lanePositions the last cut block of each lane, by node id
+ * @param timeMicros the group time
  */
 public record SavedExecution(
-    Position position, long settledEpoch, Map<Long, Long> lanePositions, Filter filter) {
+    Position position,
+    long settledEpoch,
+    Map<Long, Long> lanePositions,
+    Filter filter,
+    @Since(2) long timeMicros) {
 
   /**
    * The state of the {@link DeliveryFilter}.

@@ -27,6 +27,7 @@ import org.baton.core.state.Removal;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.RelayedChannel;
+import org.baton.core.timing.GroupClock;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
@@ -47,6 +48,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   private final NodeStream stream;
   private final PeerLiveness.Events events;
   private final LivenessTable table;
+  private final GroupClock groupClock;
   private final FollowerMonitor followers;
   private final DetectorAdapter detector;
   private final RelayRouter router;
@@ -77,6 +79,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     this.stream = context.require(NodeStream.SERVICE);
     this.events = context.getNotifier(PeerLiveness.SERVICE);
     this.table = new LivenessTable(self, platform::nanoTime, clock::getNanos);
+    this.groupClock = local.groupClock();
     this.followers = new FollowerMonitor(context.require(NodeMembers.SERVICE));
     this.detector = new DetectorAdapter(context, this);
     this.router = new RelayRouter(context, local, table);
@@ -110,6 +113,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
       epoch = state.getEpoch();
       rosterChangeNanos = clock.getNanos();
       detector.updateRoster(state.membership(), newRoster);
+      groupClock.setSingleHost(newRoster.getVoters().stream().allMatch(this::isOnOwnHost));
       table.updateMembers(state.membership().voters(), this::isInRoster);
       clearDownOfGrownNodes(state.membership());
       table.recordOwnAnswer(platform.nanoTime(), followers.listRunningMembers());
@@ -297,6 +301,10 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     }
     if (isInRoster(source)) {
       table.recordHeartbeat(source, heartbeat);
+      if (heartbeat.epochMicros() != 0 && !isOnOwnHost(source) && table.hasOwnEcho(heartbeat)) {
+        groupClock.recordSample(
+            source.host(), heartbeat.epochMicros(), heartbeat.echoNanos().orElseThrow());
+      }
       renewLease();
     }
     if (source.equals(roster.getLeader()) && !roster.getCoordinators().contains(self)) {
@@ -331,7 +339,8 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
             majorityAgeNanos,
             getTiming().roundTripNanos(),
             members,
-            table.hasJustResumed()));
+            table.hasJustResumed(),
+            platform.getEpochMicros()));
   }
 
   private void countAnswers() {
@@ -380,6 +389,10 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
         .flatMap(learner -> membership.findNodeOf(learner.id()).stream())
         .forEach(node -> table.getState(node.toPeer()).clearDown());
     learners = membership.learners();
+  }
+
+  private boolean isOnOwnHost(Peer node) {
+    return node.host().equals(self.host());
   }
 
   private boolean isInRoster(Peer node) {

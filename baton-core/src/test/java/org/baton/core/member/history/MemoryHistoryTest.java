@@ -104,6 +104,7 @@ class MemoryHistoryTest {
               slotIndex,
               lastIndex - 9,
               lastIndex,
+              0,
               List.of(),
               List.of(new ExecutedSlot.DeliveredRun(SELF, block, 0)),
               List.of(),
