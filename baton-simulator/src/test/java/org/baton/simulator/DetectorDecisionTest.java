@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.simulator.cluster.SimulatedApplication;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedApplication;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.kit.ForwardingFactory;
@@ -61,10 +61,10 @@ final class DetectorDecisionTest {
         cluster -> {
           SimulatedMember delegate = cluster.listCoordinators().get(1);
           List<SimulatedMember> followers = TakeoverSituation.listFollowers(cluster, delegate);
-          List<SimulatedMember> others = new ArrayList<>(followers.subList(0, followers.size() - 1));
+          List<SimulatedMember> others =
+              new ArrayList<>(followers.subList(0, followers.size() - 1));
           others.add(delegate);
-          for (List<SimulatedMember> stopped :
-              List.of(List.of(followers.getLast()), others)) {
+          for (List<SimulatedMember> stopped : List.of(List.of(followers.getLast()), others)) {
             stopped.forEach(member -> cluster.getFaults().pause(member, Duration.ofSeconds(6)));
             SimulatedApplication observer = Scripts.getLeader(cluster).getApplication();
             long viewId = observer.getView().id();

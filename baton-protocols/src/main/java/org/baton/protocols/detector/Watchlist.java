@@ -1,7 +1,5 @@
 package org.baton.protocols.detector;
 
-import java.util.Set;
-import java.util.HashSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,9 +8,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Parameters;

@@ -25,8 +25,7 @@ import org.baton.spi.Roster;
  * and verification, so they cost time and never a promise; a lasting one is rolled back.
  */
 final class ModuleAudit {
-  private static final long FAULT_DURATION_NANOS =
-      TimingConfig.DEFAULT.getPersistentFaultNanos();
+  private static final long FAULT_DURATION_NANOS = TimingConfig.DEFAULT.getPersistentFaultNanos();
   private static final long MAX_CHECKPOINT_GAP_NANOS =
       TimingConfig.DEFAULT.getHeartbeatIntervalNanos() * 3 / 2;
 

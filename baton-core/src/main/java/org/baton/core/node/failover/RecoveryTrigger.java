@@ -222,7 +222,8 @@ final class RecoveryTrigger {
    */
   private boolean verifyFailure(Peer responsible, TimingConfig timing) {
     boolean isOverdue = liveness.isOverdue(responsible);
-    if (liveness.listSilentNodes().contains(responsible) || (isOverdue && liveness.getSilenceNanos(responsible) > 0)) {
+    if (liveness.listSilentNodes().contains(responsible)
+        || (isOverdue && liveness.getSilenceNanos(responsible) > 0)) {
       return true;
     }
     long recentNanos = clock.getNanos() - SUSPICION_NANOS;

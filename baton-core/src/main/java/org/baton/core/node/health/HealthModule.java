@@ -1,6 +1,5 @@
 package org.baton.core.node.health;
 
-import org.baton.core.service.PeerLiveness;
 import java.util.List;
 import java.util.Set;
 import org.baton.api.Peer;
@@ -8,6 +7,7 @@ import org.baton.core.service.Flow;
 import org.baton.core.service.Group;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.MemberReport;
+import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.Status;
 import org.baton.core.service.VoterProgress;
 import org.baton.core.state.Command;

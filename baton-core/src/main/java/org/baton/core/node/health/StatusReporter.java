@@ -1,12 +1,8 @@
 package org.baton.core.node.health;
 
-import org.baton.core.service.Suspicions;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.service.Archives;
@@ -20,6 +16,7 @@ import org.baton.core.service.Outbox;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.Replacement;
 import org.baton.core.service.Status;
+import org.baton.core.service.Suspicions;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.RelayedChannel;
 import org.baton.core.timing.EvictionTiming;
@@ -27,7 +24,6 @@ import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
-import org.baton.spi.service.FailureDetector;
 import org.baton.spi.service.Timer;
 import org.baton.spi.service.Transport;
 import org.jspecify.annotations.Nullable;

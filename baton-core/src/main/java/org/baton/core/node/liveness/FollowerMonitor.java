@@ -1,6 +1,5 @@
 package org.baton.core.node.liveness;
 
-import java.util.function.LongUnaryOperator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import org.baton.core.node.liveness.Heartbeat.RunningMember;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.state.Removal;

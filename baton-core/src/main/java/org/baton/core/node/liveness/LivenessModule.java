@@ -1,7 +1,5 @@
 package org.baton.core.node.liveness;
 
-import org.baton.core.timing.EvictionTiming;
-import org.baton.core.stack.FixedModuleContext;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
@@ -21,15 +19,16 @@ import org.baton.core.service.NodeStream;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.stack.FixedModuleContext;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Removal;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.RelayedChannel;
+import org.baton.core.timing.EvictionTiming;
 import org.baton.core.timing.GroupClock;
 import org.baton.core.timing.TimingConfig;
-import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
@@ -262,7 +261,8 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   public List<Removal> listFailedFollowers() {
     var timing = new EvictionTiming(getMinRoundTripNanos());
     return followers.listFailedFollowers(
-        id -> timing.getEvictionGapNanos(detector.getEvictionTimeoutNanos(detector.isSuspected(id))));
+        id ->
+            timing.getEvictionGapNanos(detector.getEvictionTimeoutNanos(detector.isSuspected(id))));
   }
 
   /** A node that has sent no frame to this one may still be opening its connection. */

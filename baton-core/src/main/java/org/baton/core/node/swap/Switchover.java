@@ -1,24 +1,19 @@
 package org.baton.core.node.swap;
 
-import org.baton.core.service.Suspicions;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.baton.api.ModuleKind;
-import org.baton.api.Peer;
 import org.baton.core.service.Group;
 import org.baton.core.service.Leaves;
+import org.baton.core.service.Suspicions;
 import org.baton.core.stack.FixedModuleContext;
 import org.baton.core.state.GroupState;
-import org.baton.core.state.Membership;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Agreement;
 import org.baton.spi.service.BlockHeader;
 import org.baton.spi.service.Cut;
-import org.baton.spi.service.FailureDetector;
 import org.baton.spi.service.ReliableMulticast;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package org.baton.core.node.view;
 
-import org.baton.core.service.Suspicions;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -16,6 +15,7 @@ import org.baton.core.service.Flow;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.Status;
 import org.baton.core.service.Statuses;
+import org.baton.core.service.Suspicions;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Quorums;
 import org.baton.core.state.Removal;

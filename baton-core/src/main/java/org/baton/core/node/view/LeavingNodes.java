@@ -15,8 +15,7 @@ import org.baton.core.timing.TimingConfig;
 
 /** The nodes that have left the view by their own request, and may still be running. */
 public final class LeavingNodes {
-  private static final long SILENCE_TIMEOUT_NANOS =
-      TimingConfig.DEFAULT.getReportExpiryNanos();
+  private static final long SILENCE_TIMEOUT_NANOS = TimingConfig.DEFAULT.getReportExpiryNanos();
 
   /**
    * @param members those of the node that have refused no connection
