@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import org.baton.core.node.liveness.Heartbeat.RunningMember;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.state.Removal;
@@ -48,13 +49,14 @@ final class FollowerMonitor {
     silentRenewalCounts = counts;
   }
 
-  List<Removal> listFailedFollowers() {
+  /** {@code timeoutNanos} gives the silence that evicts a member id. */
+  List<Removal> listFailedFollowers(LongUnaryOperator timeoutNanos) {
     List<Removal> removals = new ArrayList<>();
     for (long memberId : members.listMemberIds()) {
       long silenceNanos = members.getSilenceNanos(memberId);
       if (members.hasExited(memberId)) {
         removals.add(new Removal(memberId, false, "its process has exited"));
-      } else if (silenceNanos >= TIMING.getMinEvictionSilenceNanos() && hadTimeToRun(memberId)) {
+      } else if (silenceNanos >= timeoutNanos.applyAsLong(memberId) && hadTimeToRun(memberId)) {
         String reason = "silent to its node for " + NANOSECONDS.toMillis(silenceNanos) + " ms";
         removals.add(new Removal(memberId, false, reason));
       }
