@@ -1,6 +1,5 @@
 package org.baton.cli;
 
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
@@ -79,7 +79,8 @@ abstract class AdminTestBase {
 
   Member startMember(String name, UnaryOperator<MemberConfig.Builder> settings) throws Exception {
     MemberConfig config =
-        settings.apply(MemberConfig.builder(GROUP, "127.0.0.1:0"))
+        settings
+            .apply(MemberConfig.builder(GROUP, "127.0.0.1:0"))
             .memoryOnly()
             .name(name)
             .seeds(members.stream().map(member -> member.getSelf().address()).toList())

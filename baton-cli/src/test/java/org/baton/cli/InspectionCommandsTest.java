@@ -49,8 +49,10 @@ class InspectionCommandsTest extends AdminTestBase {
               CommandResult result = run("status").assertExitCode(0);
               assertThat(result.output()).containsPattern("\\(none\\) +3 +0 +1\\s+east-1 +1 +0 +1");
               assertThat(result.errors())
-                  .contains("warning: the loss of the hosts without a zone, with 3 of the 4 members, stops");
-              assertThat(member.getZoneStatus().zones().getLast().members()).containsExactly(member.getSelf());
+                  .contains(
+                      "warning: the loss of the hosts without a zone, with 3 of the 4 members, stops");
+              assertThat(member.getZoneStatus().zones().getLast().members())
+                  .containsExactly(member.getSelf());
             });
   }
 

@@ -23,7 +23,8 @@ final class NextRelease {
       List.of(
           new SourcePatch("platform/Release", ", " + (LEVEL - 1) + ");", ", " + LEVEL + ");"),
           // Each slot has an appended field, which a node demands exactly at the new level.
-          new SourcePatch("slot/Slot", "long timeMicros)", "long timeMicros, " + SINCE + " long marker)"),
+          new SourcePatch(
+              "slot/Slot", "long timeMicros)", "long timeMicros, " + SINCE + " long marker)"),
           new SourcePatch("node/log/Replica", "  timeMicros);", "  timeMicros, 7);"),
           new SourcePatch(
               "node/execution/DeliveryModule",

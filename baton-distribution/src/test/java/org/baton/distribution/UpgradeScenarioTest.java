@@ -1,12 +1,12 @@
 package org.baton.distribution;
 
-import org.baton.core.platform.Release;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.baton.core.platform.Release;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,7 +55,9 @@ class UpgradeScenarioTest {
   void previousReleaseIsUpgradedWhileItRuns() throws Exception {
     Path oldBuild = buildPreviousRelease();
 
-    assertThat(runScenario(ROLLING_SCENARIO, oldBuild, Installation.extractTo(directory.resolve("new"))))
+    assertThat(
+            runScenario(
+                ROLLING_SCENARIO, oldBuild, Installation.extractTo(directory.resolve("new"))))
         .contains("the group is at feature level " + Release.CURRENT.maxLevel());
   }
 
@@ -63,15 +65,20 @@ class UpgradeScenarioTest {
   void mixWithThePreviousReleaseRestartsFromDisk() throws Exception {
     Path oldBuild = buildPreviousRelease();
 
-    assertThat(runScenario(RESTART_SCENARIO, oldBuild, Installation.extractTo(directory.resolve("new"))))
-        .contains("started from disk", "the group is at feature level " + Release.CURRENT.maxLevel());
+    assertThat(
+            runScenario(
+                RESTART_SCENARIO, oldBuild, Installation.extractTo(directory.resolve("new"))))
+        .contains(
+            "started from disk", "the group is at feature level " + Release.CURRENT.maxLevel());
   }
 
   @Test
   void mixWithAPatchedNextReleaseRestartsFromDisk() throws Exception {
     Path oldBuild = Installation.extractTo(directory.resolve("old")).resolve("");
 
-    assertThat(runScenario(RESTART_SCENARIO, oldBuild, NextRelease.extractTo(directory.resolve("new"))))
+    assertThat(
+            runScenario(
+                RESTART_SCENARIO, oldBuild, NextRelease.extractTo(directory.resolve("new"))))
         .contains("started from disk", "the group is at feature level " + NextRelease.LEVEL);
   }
 
@@ -87,7 +94,8 @@ class UpgradeScenarioTest {
     return home.resolve("target/level-" + level);
   }
 
-  private String runScenario(String scenario, Path oldBuild, Installation newBuild) throws Exception {
+  private String runScenario(String scenario, Path oldBuild, Installation newBuild)
+      throws Exception {
     String output =
         newBuild.runCommand(
             "scenario",

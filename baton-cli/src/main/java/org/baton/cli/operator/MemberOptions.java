@@ -23,7 +23,18 @@ import picocli.CommandLine.Option;
 final class MemberOptions {
   /** Maps the patterns of a setting's name in the API's error messages to its option. */
   private static final Map<String, String> OPTIONS_BY_SETTING =
-      Map.ofEntries(Map.entry("^group ", "--group "), Map.entry("^name ", "--name "), Map.entry("^zone ", "--zone "), Map.entry("^seed ", "--seed "), Map.entry("^bindAddress ", "--bind "), Map.entry("^advertisedAddress ", "--advertise "), Map.entry("^archiveMembers ", "--archive-members "), Map.entry("sendBufferBytes ", "--send-buffer "), Map.entry("^retentionBytes ", "--retention "), Map.entry("^batchInterval ", "--batch-interval "), Map.entry("^snapshotIntervalBytes ", "--snapshot-interval "));
+      Map.ofEntries(
+          Map.entry("^group ", "--group "),
+          Map.entry("^name ", "--name "),
+          Map.entry("^zone ", "--zone "),
+          Map.entry("^seed ", "--seed "),
+          Map.entry("^bindAddress ", "--bind "),
+          Map.entry("^advertisedAddress ", "--advertise "),
+          Map.entry("^archiveMembers ", "--archive-members "),
+          Map.entry("sendBufferBytes ", "--send-buffer "),
+          Map.entry("^retentionBytes ", "--retention "),
+          Map.entry("^batchInterval ", "--batch-interval "),
+          Map.entry("^snapshotIntervalBytes ", "--snapshot-interval "));
 
   @Option(
       names = "--bind",
