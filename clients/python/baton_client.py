@@ -618,7 +618,12 @@ class Member:
         self._queue_send(frame_type, encoded_name, 0, name_bytes, True)
 
     def _queue_send(
-        self, frame_type: _FrameType, content: bytes, payload_bytes: int, name_bytes: int, flush: bool
+        self,
+        frame_type: _FrameType,
+        content: bytes,
+        payload_bytes: int,
+        name_bytes: int,
+        flush: bool,
     ) -> int:
         """Queue a frame that takes a sequence number, and return that."""
         if payload_bytes > MAX_MESSAGE_BYTES:

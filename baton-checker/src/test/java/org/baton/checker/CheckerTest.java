@@ -50,10 +50,11 @@ class CheckerTest extends CheckerTestBase {
     assertThat(check())
         .hasSize(Invariant.values().length)
         .allSatisfy(
-            (_, result) -> {
+            (invariant, result) -> {
               assertThat(result.violations()).isEmpty();
               assertThat(result.notes()).isEmpty();
-              assertThat(result.checkedCount()).isPositive();
+              // This group has no names. PlantedBugTest has bugs that only NAMED_ONCE finds.
+              assertThat(result.checkedCount() > 0).isEqualTo(invariant != Invariant.NAMED_ONCE);
             });
   }
 

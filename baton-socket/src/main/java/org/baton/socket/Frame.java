@@ -15,8 +15,11 @@ record Frame(FrameType type, ByteBuffer body) {
   /** The body's length in 4 bytes, then the type. */
   static final int HEADER_BYTES = 5;
 
-  /** The body of the largest {@link FrameType#SEND_NAMED}. */
-  static final int MAX_CLIENT_BODY_BYTES = 2 * Long.BYTES + Integer.BYTES + NamedSender.MAX_NAME_BYTES + Member.MAX_MESSAGE_BYTES;
+  /** The body of the largest {@link FrameType#SEND}. */
+  static final int MAX_CLIENT_BODY_BYTES = Long.BYTES + Member.MAX_MESSAGE_BYTES;
+
+  /** What a {@link FrameType#SEND_NAMED} may have beyond that. */
+  private static final int MAX_NAMED_BYTES = Long.BYTES + Integer.BYTES + NamedSender.MAX_NAME_BYTES;
 
   /** Returns null if {@code input} ends between two frames. */
   static @Nullable Frame readFrom(InputStream input, int maxBodyBytes) throws IOException {
@@ -29,9 +32,10 @@ record Frame(FrameType type, ByteBuffer body) {
       throw new ProtocolException("the stream ended inside a frame header");
     }
     long bodyBytes = Integer.toUnsignedLong(ByteBuffer.wrap(header).getInt());
-    if (bodyBytes > maxBodyBytes) {
+    long limit = maxBodyBytes + (header[Integer.BYTES] == FrameType.SEND_NAMED.code ? MAX_NAMED_BYTES : 0L);
+    if (bodyBytes > limit) {
       throw new ProtocolException(
-          "body length " + bodyBytes + " exceeds the limit of " + maxBodyBytes + " bytes");
+          "body length " + bodyBytes + " exceeds the limit of " + limit + " bytes");
     }
     FrameType type = FrameType.fromCode(Byte.toUnsignedInt(header[Integer.BYTES]));
     byte[] body = new byte[(int) bodyBytes];
