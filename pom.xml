@@ -21,6 +21,7 @@
     <module>baton-spi</module>
     <module>baton-protocols</module>
     <module>baton-core</module>
+    <module>baton-subscriber</module>
     <module>baton-transport</module>
     <module>baton-runtime</module>
     <module>baton-socket</module>
@@ -69,6 +70,11 @@
       <dependency>
         <groupId>org.baton</groupId>
         <artifactId>baton-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.baton</groupId>
+        <artifactId>baton-subscriber</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

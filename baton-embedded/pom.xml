@@ -81,6 +81,7 @@
               <artifactSet>
                 <includes>
                   <include>org.baton:baton-core</include>
+                  <include>org.baton:baton-subscriber</include>
                   <include>org.baton:baton-transport</include>
                   <include>org.baton:baton-runtime</include>
                   <include>org.baton:baton-monitor</include>

@@ -29,6 +29,10 @@
     </dependency>
     <dependency>
       <groupId>org.baton</groupId>
+      <artifactId>baton-subscriber</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.baton</groupId>
       <artifactId>baton-checker</artifactId>
     </dependency>
     <dependency>

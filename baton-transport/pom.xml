@@ -22,6 +22,10 @@
       <artifactId>baton-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.baton</groupId>
+      <artifactId>baton-subscriber</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

@@ -8,7 +8,7 @@ import java.util.ResourceBundle;
 import java.util.ServiceLoader;
 import java.util.function.Supplier;
 
-/** Starts members. Several members can share a JVM. */
+/** Starts members and subscribers. Several members can share a JVM. */
 public final class Baton {
   private Baton() {}
 
@@ -63,6 +63,19 @@ public final class Baton {
   }
 
   /**
+   * Starts a subscriber, which receives the group's durable messages and events without being a
+   * member. Returns at once. The subscriber waits for as long as the group is down.
+   *
+   * @param application gets the callbacks of a member, on one thread, except those for snapshots
+   *     and {@link Application#onTerminated}. They may take any time
+   * @throws IllegalArgumentException if the files of the credentials are invalid
+   */
+  public static Subscription subscribe(
+      SubscriberConfig config, SubscriptionStart start, Application application) {
+    return loadImplementation().subscribe(config, start, application);
+  }
+
+  /**
    * Makes the JVM compile Baton and the application before real traffic depends on them. Without
    * this, a member that joins at full load lags for several seconds.
    *
@@ -87,7 +100,7 @@ public final class Baton {
 
   /**
    * Creates an authority for {@code group} in {@code directory}, and credentials named {@code
-   * member} and {@code operator}. See {@link Credentials#inDirectory}.
+   * member}, {@code operator} and {@code subscriber}. See {@link Credentials#inDirectory}.
    */
   public static void createCredentials(Path directory, String group) {
     loadImplementation().createCredentials(directory, group);
@@ -113,6 +126,8 @@ public final class Baton {
     Member found(MemberConfig config, Application application, Path foundingDirectory);
 
     Member join(MemberConfig config, Application application);
+
+    Subscription subscribe(SubscriberConfig config, SubscriptionStart start, Application application);
 
     void warmUp(
         MemberConfig config, Supplier<Application> applications, Supplier<ByteBuffer> payloads)

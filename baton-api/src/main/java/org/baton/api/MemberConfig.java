@@ -163,7 +163,7 @@ public record MemberConfig(
         allowsVolatileDataDirectory);
   }
 
-  private static void requireAddress(String setting, String address) {
+  static void requireAddress(String setting, String address) {
     String port = address.substring(address.lastIndexOf(':') + 1);
     require(
         address.matches("[^\\s/]+:\\d{1,5}") && Integer.parseInt(port) <= 65_535,

@@ -1,5 +1,9 @@
 package org.baton.runtime;
 
+import org.baton.api.SubscriberConfig;
+import org.baton.api.SubscriptionStart;
+import org.baton.api.Subscription;
+import java.util.Objects;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -109,6 +113,14 @@ public final class BatonRuntime implements Baton.Implementation {
         maxLogBytes,
         JarModuleLoader::new,
         (self, platform) -> StackMember.start(self, config, application, platform, mode.get()));
+  }
+
+  @Override
+  public Subscription subscribe(
+      SubscriberConfig config, SubscriptionStart start, Application application) {
+    checkNettyVersion();
+    return new RuntimeSubscription(
+        config, Objects.requireNonNull(start, "start"), Objects.requireNonNull(application, "application"));
   }
 
   @Override

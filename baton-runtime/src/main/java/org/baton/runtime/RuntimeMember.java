@@ -62,6 +62,7 @@ final class RuntimeMember implements ManagedMember {
   private final StackMember member;
   private final TcpNetwork network;
   private final RuntimePlatform platform;
+  private final SubscriberService subscribers;
   private final Watchdog watchdog;
   private final Thread watchdogThread;
 
@@ -71,6 +72,7 @@ final class RuntimeMember implements ManagedMember {
     this.network = network;
     this.platform = platform;
     Peer self = member.getSelf();
+    subscribers = new SubscriberService(self, member.getHistoryFeed());
     watchdog =
         new Watchdog(
             member.getGuard(),
@@ -127,6 +129,7 @@ final class RuntimeMember implements ManagedMember {
       RuntimeMember member = new RuntimeMember(stackMember, network, loop, platform);
       var _ = stackMember.whenTerminated().thenRun(platform::releaseDeliveryThread);
       network.setAdminHandler(new AdminServer(member));
+      network.setSubscriberHandler(member.subscribers);
       network.start(self, stackMember.getReceiver());
       member.watchdog.replaceThreadWhen(jars::pollRelease, loop);
       member.watchdogThread.start();
@@ -224,6 +227,7 @@ final class RuntimeMember implements ManagedMember {
     MemberStatus status = member.getStatus();
     Map<String, Long> counters = new TreeMap<>(status.counters());
     counters.putAll(network.getCounters());
+    counters.putAll(subscribers.getCounters());
     counters.put("threads_abandoned", watchdog.getAbandonedThreadCount());
     return new MemberStatus(
         status.view(),
@@ -293,6 +297,11 @@ final class RuntimeMember implements ManagedMember {
   }
 
   @Override
+  public Map<String, Long> getSubscriberLags() {
+    return subscribers.getLags();
+  }
+
+  @Override
   public MessageTap openTap() {
     return member.openTap();
   }
@@ -326,13 +335,13 @@ final class RuntimeMember implements ManagedMember {
         timeout -> idle.await(timeout.toNanos(), NANOSECONDS), CALLBACK_TIMEOUT);
   }
 
-  private interface TimedWait {
+  interface TimedWait {
     /** Returns false after {@code timeout}. */
     boolean waitFor(Duration timeout) throws InterruptedException;
   }
 
   /** Waits through interrupts, and then restores the thread's interrupt status. */
-  private static boolean waitUninterruptibly(TimedWait wait, Duration timeout) {
+  static boolean waitUninterruptibly(TimedWait wait, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     boolean wasInterrupted = false;
     try {

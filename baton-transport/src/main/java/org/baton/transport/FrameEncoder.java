@@ -24,14 +24,14 @@ final class FrameEncoder {
   }
 
   /** Returns a single frame that shares {@code content}, for a write through Netty's pipeline. */
-  static ByteBuf wrapFrame(byte[] content, boolean hasChecksums) {
-    int length = content.length;
+  static ByteBuf wrapFrame(ByteBuf content, boolean hasChecksums) {
+    int length = content.readableBytes();
     return hasChecksums
         ? Unpooled.wrappedBuffer(
             Unpooled.copyInt(length, ~length),
-            Unpooled.wrappedBuffer(content),
-            Unpooled.copyInt(FrameChecksum.computeChecksum(ByteBuffer.wrap(content))))
-        : Unpooled.wrappedBuffer(Unpooled.copyInt(length), Unpooled.wrappedBuffer(content));
+            content,
+            Unpooled.copyInt(FrameChecksum.computeChecksum(content.nioBuffers())))
+        : Unpooled.wrappedBuffer(Unpooled.copyInt(length), content);
   }
 
   /** Consumes {@code body}. */

@@ -47,7 +47,8 @@ final class Handshake {
   enum Purpose {
     CONTROL,
     BULK,
-    ADMIN;
+    ADMIN,
+    SUBSCRIPTION;
 
     static Purpose of(Priority priority) {
       return priority == Priority.CONTROL ? CONTROL : BULK;
@@ -58,7 +59,11 @@ final class Handshake {
     }
 
     Role getRequiredRole() {
-      return this == ADMIN ? Role.OPERATOR : Role.MEMBER;
+      return switch (this) {
+        case CONTROL, BULK -> Role.MEMBER;
+        case ADMIN -> Role.OPERATOR;
+        case SUBSCRIPTION -> Role.SUBSCRIBER;
+      };
     }
   }
 
@@ -115,11 +120,15 @@ final class Handshake {
           }
           int purpose = input.readUnsignedByte();
           if (purpose >= Purpose.values().length) {
-            throw new RefusedException("connection purpose " + purpose + " is unknown");
+            throw new RefusedException(describeUnknownPurpose(purpose));
           }
           return new Hello(
               Purpose.values()[purpose], input.readLong(), input.readUTF(), readPeer(input));
         });
+  }
+
+  static String describeUnknownPurpose(int ordinal) {
+    return "connection purpose " + ordinal + " is unknown";
   }
 
   static ByteBuf encodeAcceptance(Peer acceptor) {

@@ -1,5 +1,7 @@
 package org.baton.transport;
 
+import org.baton.transport.security.Role;
+import org.baton.subscriber.SubscriberLink;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -70,8 +72,21 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final int port;
   private final ChannelGroup adminChannels =
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  private final ChannelGroup subscriberChannels =
+      new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private volatile Consumer<AdminConnection> adminHandler = _ -> {};
+  private @Nullable SubscriberHandler subscriberHandler;
   private @Nullable Session session;
+
+  /** Serves subscribers. The protocol thread calls it. */
+  public interface SubscriberHandler {
+    SubscriberLoop getLoop();
+
+    /** Returns the listener of one connection, which runs on that loop. */
+    SubscriberLink.Listener createSession();
+
+    void close();
+  }
 
   /** What exists once the member's identity is known. */
   private record Session(Peer self, Receiver receiver, LinkTable links) {}
@@ -176,6 +191,11 @@ public final class TcpNetwork implements Network, AutoCloseable {
     adminHandler = handler;
   }
 
+  /** Call it before {@link #start}. {@link #close} closes {@code handler}. */
+  public void setSubscriberHandler(SubscriberHandler handler) {
+    subscriberHandler = handler;
+  }
+
   /**
    * Makes the calling thread the protocol thread, with all connections and queues intact. The
    * previous one must be outside this class, or inside a call of the receiver.
@@ -276,6 +296,9 @@ public final class TcpNetwork implements Network, AutoCloseable {
     if (session != null) {
       session.links().closeLinks(_ -> true);
     }
+    if (subscriberHandler != null) {
+      subscriberHandler.close();
+    }
     events.discardAll();
     setup.close();
   }
@@ -287,7 +310,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
       setup.tls.reloadInBackground();
       getLinks().checkCertificates(setup.tls);
       for (Channel channel : adminChannels) {
-        setup.tls.closeUnlessOperator(channel, group);
+        setup.tls.closeUnlessGranted(channel, Role.OPERATOR, group);
+      }
+      for (Channel channel : subscriberChannels) {
+        setup.tls.closeUnlessGranted(channel, Role.SUBSCRIBER, group);
       }
     }
   }
@@ -320,10 +346,21 @@ public final class TcpNetwork implements Network, AutoCloseable {
       if (hello.purpose() == Purpose.ADMIN) {
         adminChannels.add(channel);
         AdminConnection.serve(channel, adminHandler, ADMIN_REQUEST_BYTES);
+      } else if (hello.purpose() == Purpose.SUBSCRIPTION) {
+        acceptSubscriber(channel);
       } else {
         Priority priority = hello.purpose().toPriority();
         Connection connection = getLinks().addConnection(channel, hello.sender(), priority);
         getLinks().getLink(hello.sender(), priority).offerConnection(connection);
+      }
+    }
+
+    private void acceptSubscriber(Channel channel) {
+      if (subscriberHandler == null) {
+        channel.close();
+      } else {
+        subscriberChannels.add(channel);
+        subscriberHandler.getLoop().adoptChannel(channel, subscriberHandler.createSession());
       }
     }
 

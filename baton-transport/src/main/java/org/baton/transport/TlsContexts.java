@@ -89,10 +89,10 @@ final class TlsContexts {
     return contexts.source();
   }
 
-  /** Closes {@code channel} if its operator could no longer connect. Does not block. */
-  void closeUnlessOperator(Channel channel, String group) {
+  /** Closes {@code channel} if its peer could no longer connect. Does not block. */
+  void closeUnlessGranted(Channel channel, Role role, String group) {
     List<X509Certificate> chain = getPeerCertificates(channel);
-    closeUnlessTrusted(trust -> trust.verifyChain(chain, Role.OPERATOR, group), channel::close);
+    closeUnlessTrusted(trust -> trust.verifyChain(chain, role, group), channel::close);
   }
 
   List<X509Certificate> getUnexpiredAuthorities() {

@@ -57,12 +57,12 @@ public final class CredentialsCommand {
 
   @Command(
       name = "create",
-      description = "Create an authority (ca), a member credential and an operator credential.")
+      description = "Create an authority (ca), and a credential for each role.")
   static final class Create extends Generate {
     @Override
     public void run() {
       CredentialGenerator.generateAll(directory, group, Duration.ofDays(validityDays));
-      printFiles("ca", Role.MEMBER.toString(), Role.OPERATOR.toString());
+      printFiles("ca", Role.MEMBER.toString(), Role.OPERATOR.toString(), Role.SUBSCRIBER.toString());
     }
   }
 

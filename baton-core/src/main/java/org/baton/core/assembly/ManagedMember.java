@@ -60,6 +60,11 @@ public interface ManagedMember extends Member {
   /** Returns how many sends this member has refused for {@code reason}. */
   long getRefusalCount(Refusal reason);
 
+  /** Returns the durable messages that each of this member's subscribers lacks, by its name. */
+  default Map<String, Long> getSubscriberLags() {
+    return Map.of();
+  }
+
   /** Starts to copy the messages that are ordered from now on. The caller closes the tap. */
   MessageTap openTap();
 

@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.core.member.history.HistoryFeed;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -152,6 +153,10 @@ public final class StackMember implements ManagedMember {
   /** Includes the departures that are not durable, which {@link #getStatus} omits. Thread-safe. */
   public List<Departure> listExecutedDepartures() {
     return driver.getStatusPublisher().listExecutedDepartures();
+  }
+
+  public HistoryFeed getHistoryFeed() {
+    return driver.getOutput().getHistoryFeed();
   }
 
   private void notifySendQueued() {

@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import org.baton.api.MessagePosition;
 /**
  * Identifies one sequence of slots. The number alone does not: every group starts with 1, and a
  * group that returns to a backup uses its later numbers again.
@@ -9,6 +10,10 @@ package org.baton.core.state;
 public record Generation(long number, long founderId) {
   /** A forced generation outranks any that the missing members may have reached on their own. */
   public static final long MIN_FORCED_STEP = 1000;
+
+  public MessagePosition createPosition(long groupId, long index) {
+    return new MessagePosition(groupId, number, founderId, index);
+  }
 
   /** Otherwise only a {@link MemberSample} identifies its history. */
   public boolean hasFounder() {

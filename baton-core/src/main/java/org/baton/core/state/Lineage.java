@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import org.baton.spi.codec.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,14 +19,17 @@ import java.util.TreeMap;
  *     unknown. The departures of a view record expire
  * @param forcedIndexes like {@code recoveredIndexes}, for forced restarts. An archive's later
  *     messages may have been delivered, so they stay readable
+ * @param endSlots by generation number, the last slot that a restart recovered, or 0 if that
+ *     generation made no callback. An archive's later events are not part of this history
  */
 public record Lineage(
     List<Generation> generations,
     long lastForcedNumber,
     Map<Long, Long> recoveredIndexes,
     List<Long> legacyMemberIds,
-    Map<Long, Long> forcedIndexes) {
-  public static final Lineage UNRECORDED = new Lineage(List.of(), 0, Map.of(), List.of(), Map.of());
+    Map<Long, Long> forcedIndexes,
+    @Since(2) Map<Long, Long> endSlots) {
+  public static final Lineage UNRECORDED = new Lineage(List.of(), 0, Map.of(), List.of(), Map.of(), Map.of());
 
   private static final int MAX_GENERATION_COUNT = 32;
 
@@ -34,7 +38,7 @@ public record Lineage(
 
   /** Returns the lineage of a new group. */
   public static Lineage createFirst(long founderId) {
-    return new Lineage(List.of(new Generation(1, founderId)), 0, Map.of(), List.of(), Map.of());
+    return new Lineage(List.of(new Generation(1, founderId)), 0, Map.of(), List.of(), Map.of(), Map.of());
   }
 
   /** Returns the lineage of {@code child}, which has restored the history of {@code parent}. */
@@ -50,7 +54,8 @@ public record Lineage(
         forced ? child.number() : lastForcedNumber,
         new TreeMap<>(new TreeMap<>(recoveredIndexes).subMap(oldest.number(), parent.number())),
         oldest.hasFounder() ? List.of() : legacyMemberIds,
-        new TreeMap<>(new TreeMap<>(forcedIndexes).subMap(oldest.number(), parent.number())));
+        new TreeMap<>(new TreeMap<>(forcedIndexes).subMap(oldest.number(), parent.number())),
+ new TreeMap<>(new TreeMap<>(endSlots).subMap(oldest.number(), parent.number())));
   }
 
   /** Records that the history continues after {@code recoveredIndex} of {@code parent}. */
@@ -58,14 +63,19 @@ public record Lineage(
     Map<Long, Long> indexes = new TreeMap<>(forced ? forcedIndexes : recoveredIndexes);
     indexes.put(parent.number(), recoveredIndex);
     return forced
-        ? new Lineage(generations, lastForcedNumber, recoveredIndexes, legacyMemberIds, indexes)
-        : new Lineage(generations, lastForcedNumber, indexes, legacyMemberIds, forcedIndexes);
+        ? new Lineage(generations, lastForcedNumber, recoveredIndexes, legacyMemberIds, indexes, endSlots)
+        : new Lineage(generations, lastForcedNumber, indexes, legacyMemberIds, forcedIndexes, endSlots); }
+
+  public Lineage withEndSlot(Generation parent, long endSlot) {
+    Map<Long, Long> slots = new TreeMap<>(endSlots);
+    slots.put(parent.number(), endSlot);
+    return new Lineage(generations, lastForcedNumber, recoveredIndexes, legacyMemberIds, forcedIndexes, slots);
   }
 
   /** {@code memberIds} must include every voter since the founding. */
   public Lineage withLegacyMemberIds(List<Long> memberIds) {
     return legacyMemberIds.isEmpty() && hasLegacyGenerations()
-        ? new Lineage(generations, lastForcedNumber, recoveredIndexes, memberIds, forcedIndexes)
+        ? new Lineage(generations, lastForcedNumber, recoveredIndexes, memberIds, forcedIndexes, endSlots)
         : this;
   }
 

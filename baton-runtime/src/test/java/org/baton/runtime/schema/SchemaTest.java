@@ -1,5 +1,6 @@
 package org.baton.runtime.schema;
 
+import org.baton.subscriber.SubscriberClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
@@ -37,7 +38,7 @@ class SchemaTest {
   @BeforeAll
   static void findUses() throws Exception {
     for (Class<?> anchor :
-        List.of(ModuleFactory.class, Rosters.class, Block.class, BatonRuntime.class)) {
+        List.of(ModuleFactory.class, Rosters.class, Block.class, SubscriberClient.class, BatonRuntime.class)) {
       USES.addAll(CodecUse.findUses(anchor));
     }
   }

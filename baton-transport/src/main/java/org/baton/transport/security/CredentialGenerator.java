@@ -1,5 +1,6 @@
 package org.baton.transport.security;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
@@ -57,10 +58,10 @@ public final class CredentialGenerator {
 
   private CredentialGenerator() {}
 
-  /** Writes {@code ca}, {@code member} and {@code operator}, each as a .pem and a .key file. */
+  /** Writes {@code ca} and a credential for each role, each as a .pem and a .key file. */
   public static void generateAll(Path directory, String group, Duration validity) {
     checkArguments(group, validity);
-    List.of(AUTHORITY_NAME, Role.MEMBER.toString(), Role.OPERATOR.toString())
+    Stream.concat(Stream.of(AUTHORITY_NAME), Stream.of(Role.values()).map(Role::toString))
         .forEach(name -> checkAbsent(Credentials.inDirectory(directory, name)));
     try {
       Files.createDirectories(directory);
@@ -118,10 +119,13 @@ public final class CredentialGenerator {
       throws IOException, GeneralSecurityException, OperatorCreationException {
     KeyPair keys = generateKeyPair();
     X509Certificate issuer = authority.certificateChain().getFirst();
-    KeyPurposeId[] purposes = {
-      KeyPurposeId.id_kp_clientAuth,
-      role == Role.MEMBER ? KeyPurposeId.id_kp_serverAuth : KeyPurposeId.id_kp_codeSigning
-    };
+    KeyPurposeId client = KeyPurposeId.id_kp_clientAuth;
+    KeyPurposeId[] purposes =
+        switch (role) {
+          case MEMBER -> new KeyPurposeId[] {client, KeyPurposeId.id_kp_serverAuth};
+          case OPERATOR -> new KeyPurposeId[] {client, KeyPurposeId.id_kp_codeSigning};
+          case SUBSCRIBER -> new KeyPurposeId[] {client};
+        };
     var grant = new GeneralName(GeneralName.uniformResourceIdentifier, role.toUri(group));
     X500Name issuerName = X500Name.getInstance(issuer.getSubjectX500Principal().getEncoded());
     X509v3CertificateBuilder certificate =

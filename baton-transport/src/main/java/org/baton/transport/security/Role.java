@@ -1,5 +1,6 @@
 package org.baton.transport.security;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
@@ -15,7 +16,9 @@ import java.util.Locale;
  */
 public enum Role {
   MEMBER,
-  OPERATOR;
+  OPERATOR,
+  /** May only read the durable messages, which the other roles may too. */
+  SUBSCRIBER;
 
   private static final String URI_PREFIX = "urn:baton:";
 
@@ -30,7 +33,8 @@ public enum Role {
   /** Checks that {@code certificate} states this role. Does not check who issued it. */
   public void checkGranted(X509Certificate certificate, String group) throws CertificateException {
     List<String> grants = getGrants(certificate);
-    if (!grants.contains(toUri(group))) {
+    Stream<Role> sufficientRoles = this == SUBSCRIBER ? Stream.of(values()) : Stream.of(this);
+    if (sufficientRoles.noneMatch(role -> grants.contains(role.toUri(group)))) {
       throw new CertificateException(
           "certificate '%s' lacks the %s role in group '%s': expected the URI name %s, found %s"
               .formatted(certificate.getSubjectX500Principal(), this, group, toUri(group), grants));

@@ -42,21 +42,15 @@ public final class MemoryHistory implements HistoryStore {
   /** Such a member reads its next batch only when its application has consumed the last ones. */
   private static final long READER_HOLD_NANOS = SECONDS.toNanos(60);
 
-  /** The version of the archive's format that {@link ArchivedSlot#encode} writes. */
-  private static final int FORMAT_VERSION = 4;
-
-  /** {@code bytes} are the result of {@link EntryBatch#encodeEntry}. */
-  private record KeptEntry(ArchivePosition previous, ArchivePosition position, ByteBuf bytes) {}
-
   /** The slots after {@code afterSlot}, up to the archived {@code lastSlot}. */
   record Hole(long afterSlot, long lastSlot) {}
 
   private final LocalMember local;
   private final BooleanSupplier isDelegate;
-  private final TreeMap<Long, KeptEntry> entriesBySlot = new TreeMap<>();
+  private final KeptEntries entries = new KeptEntries();
   private @Nullable GroupState state;
   private boolean isKeeper;
-  private long keptBytes;
+  
   private long consumedSlot;
   private long lastArchivedSlot;
 
@@ -119,19 +113,13 @@ public final class MemoryHistory implements HistoryStore {
     if (isKeeper || isDelegate.getAsBoolean()) {
       keepEntry(previous, entry.getPosition(), entry.toArchivedSlot());
     }
-    while (keptBytes > local.config().retentionBytes()) {
-      removeOldestEntry();
-    }
+    entries.trimTo(local.config().retentionBytes());
   }
 
   /** Every member of the group has consumed the slots up to {@code lastSlot}. */
   public synchronized void releaseEntries(long lastSlot) {
     consumedSlot = Math.max(consumedSlot, lastSlot);
-    while (!entriesBySlot.isEmpty()
-        && entriesBySlot.firstKey() <= consumedSlot
-        && local.platform().nanoTime() - holdEndNanos >= 0) {
-      removeOldestEntry();
-    }
+    if (local.platform().nanoTime() - holdEndNanos >= 0) { entries.removeEntries(consumedSlot); }
   }
 
   private void holdEntries(long durationNanos) {
@@ -140,11 +128,11 @@ public final class MemoryHistory implements HistoryStore {
 
   /** Returns the first unconsumed slots that this member lacks, unless it has no room for them. */
   synchronized Optional<Hole> findHole() {
-    if (keptBytes > local.config().retentionBytes() / 4 * 3) {
+    if (entries.getByteCount() > local.config().retentionBytes() / 4 * 3) {
       return Optional.empty();
     }
     long afterSlot = consumedSlot;
-    for (KeptEntry entry : entriesBySlot.tailMap(consumedSlot, false).values()) {
+    for (KeptEntries.Entry entry : entries.listEntriesAfter(consumedSlot)) {
       if (entry.previous().slotIndex() > afterSlot) {
         return Optional.of(new Hole(afterSlot, entry.previous().slotIndex()));
       }
@@ -157,92 +145,47 @@ public final class MemoryHistory implements HistoryStore {
 
   /** Copies an entry of a {@link Hole}. */
   synchronized void addCopy(HistoryEntry entry) {
-    if (!closed && !entriesBySlot.containsKey(entry.position().slotIndex())) {
+    if (!closed && !entries.containsSlot(entry.position().slotIndex())) {
       keepEntry(entry.previous(), entry.position(), entry.slot());
     }
   }
 
   private void keepEntry(ArchivePosition previous, ArchivePosition position, ArchivedSlot slot) {
-    List<ByteBuffer> blocks = slot.listBlocks().stream().map(it -> it.sliceSmallestForm()).toList();
-    ByteBuf bytes;
-    try {
-      // The allocator's pool reuses the memory of the removed entries.
-      bytes =
-          EntryBatch.encodeEntry(
-              position,
-              blocks,
-              ByteBuffer.wrap(slot.encode()),
-              local.platform().getNetwork().getAllocator());
-    } catch (OutOfMemoryError _) {
-      // The application shares that memory. Readers get this entry from another keeper.
-      for (long maxBytes = keptBytes / 2; keptBytes > maxBytes; ) {
-        removeOldestEntry();
-      }
-      return;
-    }
-
-    entriesBySlot.put(position.slotIndex(), new KeptEntry(previous, position, bytes));
-    keptBytes += bytes.readableBytes();
-  }
-
-  private void removeOldestEntry() {
-    ByteBuf bytes = entriesBySlot.pollFirstEntry().getValue().bytes();
-    keptBytes -= bytes.readableBytes();
-    bytes.release();
+    entries.addEntry(previous, position, slot, local.platform().getNetwork().getAllocator());
   }
 
   public synchronized long getKeptBytes() {
-    return keptBytes;
+    return entries.getByteCount();
   }
 
   /** Frees the memory for good. */
   synchronized void close() {
     closed = true;
-    while (!entriesBySlot.isEmpty()) {
-      removeOldestEntry();
-    }
+    entries.trimTo(0);
   }
 
   @Override
   public boolean exportEntries(HistoryRequest.Entries request, DataOutputStream output)
       throws IOException {
-    List<KeptEntry> entries = retainEntries(request);
+    List<KeptEntries.Entry> batch = retainEntries(request);
     try {
-      if (!entries.isEmpty()) {
-        EntryBatch.writeHeader(
-            entries.getFirst().previous(), entries.getLast().position(), FORMAT_VERSION, output);
+      if (!batch.isEmpty()) {
+        KeptEntries.writeHeader(batch, output);
       }
-      for (KeptEntry entry : entries) {
+      for (KeptEntries.Entry entry : batch) {
         entry.bytes().duplicate().readBytes(output, entry.bytes().readableBytes());
       }
-      return !entries.isEmpty();
+      return !batch.isEmpty();
     } finally {
-      entries.forEach(it -> it.bytes().release());
+      batch.forEach(it -> it.bytes().release());
     }
   }
 
-  /** Returns the consecutive entries that follow the request's start. */
-  private synchronized List<KeptEntry> retainEntries(HistoryRequest.Entries request) {
-    List<KeptEntry> entries = new ArrayList<>();
-    long remainingBytes = request.getLimitBytes();
-    for (KeptEntry entry : entriesBySlot.tailMap(request.start().afterSlot(), false).values()) {
-      if (request.start().skips(entry.position())) {
-        continue;
-      }
-      boolean isNext =
-          entries.isEmpty()
-              ? request.start().skips(entry.previous())
-              : entry.previous().equals(entries.getLast().position());
-      if (!isNext || remainingBytes <= 0 || entry.position().slotIndex() > request.lastSlot()) {
-        break;
-      }
-      entry.bytes().retain();
-      entries.add(entry);
-      remainingBytes -= entry.bytes().readableBytes();
-    }
-    if (!entries.isEmpty() && entries.getFirst().position().slotIndex() <= consumedSlot) {
+  private synchronized List<KeptEntries.Entry> retainEntries(HistoryRequest.Entries request) {
+    List<KeptEntries.Entry> batch = entries.retainEntries(request);
+    if (!batch.isEmpty() && batch.getFirst().position().slotIndex() <= consumedSlot) {
       holdEntries(READER_HOLD_NANOS);
     }
-    return entries;
+    return batch;
   }
 }

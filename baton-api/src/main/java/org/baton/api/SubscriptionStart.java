@@ -1,0 +1,44 @@
+package org.baton.api;
+
+import static java.util.Objects.requireNonNull;
+
+/** Where a subscription starts in the group's sequence. */
+public sealed interface SubscriptionStart {
+  /** Starts with the oldest message that an archive retains. */
+  record Oldest() implements SubscriptionStart {}
+
+  /** Starts after what is durable when the first archive answers. */
+  record Live() implements SubscriptionStart {}
+
+  /** Starts with the message at {@code index} in the current history. It may be the next one. */
+  record AtIndex(long index) implements SubscriptionStart {
+    public AtIndex {
+      if (index < 1) {
+        throw new IllegalArgumentException("index " + index + " is below the first index, 1");
+      }
+    }
+  }
+
+  /** Resumes with the callback that follows the message at {@code position}. */
+  record After(MessagePosition position) implements SubscriptionStart {
+    public After {
+      requireNonNull(position, "position");
+    }
+  }
+
+  static SubscriptionStart oldest() {
+    return new Oldest();
+  }
+
+  static SubscriptionStart live() {
+    return new Live();
+  }
+
+  static SubscriptionStart atIndex(long index) {
+    return new AtIndex(index);
+  }
+
+  static SubscriptionStart after(MessagePosition position) {
+    return new After(position);
+  }
+}

@@ -1,0 +1,176 @@
+package org.baton.core.member.history;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.baton.api.Peer;
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Lineage;
+import org.baton.core.storage.record.ArchiveCatalog;
+import org.baton.core.storage.record.LogEntry;
+import org.baton.core.storage.segment.Archive;
+import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's durable history, for the threads that serve its subscribers. While it has any, it
+ * keeps the latest entries in memory, so that those who are current need no disk. Thread-safe.
+ */
+public final class HistoryFeed {
+  private static final long MAX_RECENT_BYTES = 32 << 20;
+
+  /** Bounds the objects for small entries. */
+  private static final long MAX_RECENT_SLOT_COUNT = 10_000;
+
+  private static final TimingConfig TIMING = TimingConfig.DEFAULT;
+
+  /**
+   * @param state the last one that no crash can undo
+   * @param end the last durable slot that is archived
+   * @param isCurrent slots keep becoming durable, as they do in an idle group too
+   */
+  public record Head(GroupState state, ArchivePosition end, boolean isCurrent) {}
+
+  private final LocalMember local;
+  private final KeptEntries recentEntries = new KeptEntries();
+  private volatile @Nullable HistoryStore diskStore;
+  private @Nullable GroupState state;
+  private @Nullable ArchivePosition end;
+  private @Nullable Runnable endListener;
+  private long durableNanos;
+  private long keepEndNanos;
+  private boolean closed;
+
+  public HistoryFeed(LocalMember local) {
+    this.local = local;
+    keepEndNanos = local.platform().nanoTime();
+  }
+
+  void setDiskStore(HistoryStore store) {
+    diskStore = store;
+  }
+
+  public synchronized void setFinalState(GroupState value) {
+    state = value;
+  }
+
+  /** Takes each durable slot. */
+  public synchronized void append(ArchivePosition previous, LogEntry entry) {
+    durableNanos = local.platform().nanoTime();
+    if (closed || durableNanos - keepEndNanos >= 0) {
+      recentEntries.trimTo(0);
+    } else if (entry.slot().isArchived()) {
+      recentEntries.addEntry(
+          previous,
+          entry.getPosition(),
+          entry.toArchivedSlot(),
+          local.platform().getNetwork().getAllocator());
+      recentEntries.trimTo(Math.min(MAX_RECENT_BYTES, local.config().retentionBytes() / 8));
+      recentEntries.removeEntries(entry.slot().getSlotIndex() - MAX_RECENT_SLOT_COUNT);
+    }
+    if (entry.slot().isArchived()) {
+      skipTo(entry.getPosition());
+    }
+  }
+
+  /** The slots up to the archived one at {@code position} are durable. */
+  public synchronized void skipTo(ArchivePosition position) {
+    end = position;
+    Runnable listener = endListener;
+    endListener = null;
+    if (listener != null) {
+      listener.run();
+    }
+  }
+
+  /** Is empty until this member has a durable slot of a generation with a view. */
+  public synchronized Optional<Head> findHead() {
+    boolean isCurrent = local.platform().nanoTime() - durableNanos < TIMING.toleratedPauseNanos();
+    return state == null || end == null || closed
+        ? Optional.empty()
+        : Optional.of(new Head(state, end, isCurrent));
+  }
+
+  /** Runs {@code listener} once the end is after {@code known}. It must not block. */
+  public synchronized void setEndListener(ArchivePosition known, Runnable listener) {
+    endListener = listener;
+    if (end != null && end.isAfter(known)) {
+      skipTo(end);
+    }
+  }
+
+  /** Returns the members that may hold history. */
+  public List<Peer> listSources(GroupState current) {
+    return HistorySources.listSources(current, local.self());
+  }
+
+  /** Keeps the latest entries in memory for the next 10 s. */
+  public synchronized void keepRecentEntries() {
+    keepEndNanos = local.platform().nanoTime() + TIMING.getProgressTimeoutNanos();
+  }
+
+  /**
+   * Returns the parts of an {@link EntryBatch}, or none if its first entry is not in memory. The caller releases them.
+   */
+  public List<ByteBuf> retainRecentEntries(HistoryCursor.Range range, int maxBytes)
+      throws IOException {
+    List<KeptEntries.Entry> entries;
+    synchronized (this) {
+      boolean isOwnGeneration =
+          state != null
+              && state.durability().orElseThrow().identifyGeneration().equals(range.generation());
+      entries =
+          isOwnGeneration ? recentEntries.retainEntries(createRequest(range, maxBytes)) : List.of();
+    }
+    if (entries.isEmpty()) {
+      return List.of();
+    }
+    ByteBuf header = Unpooled.buffer();
+    KeptEntries.writeHeader(entries, new DataOutputStream(new ByteBufOutputStream(header)));
+    return Stream.concat(Stream.of(header), entries.stream().map(it -> it.bytes().duplicate()))
+        .toList();
+  }
+
+  /** Writes an {@link EntryBatch}, or returns false if the disk lacks its first entry. Blocks. */
+  public boolean readEntries(HistoryCursor.Range range, int maxBytes, ByteBuf output)
+      throws IOException {
+    HistoryStore store = diskStore;
+    return store != null
+        && store.exportEntries(
+            createRequest(range, maxBytes), new DataOutputStream(new ByteBufOutputStream(output)));
+  }
+
+  /** Returns the first index after {@code index} at which a segment starts, or 0. Blocks. */
+  public long findSegmentAfter(long index, Lineage lineage) throws IOException {
+    long firstIndex = Long.MAX_VALUE;
+    var catalog = new ArchiveCatalog(local.platform().getDisk().orElseThrow());
+    for (Archive archive : catalog.listWithHistory()) {
+      var generation = ArchiveCatalog.getGeneration(archive);
+      long endIndex = lineage.findEndIndex(generation).orElse(Long.MAX_VALUE);
+      for (ArchivePosition start : archive.listSegments()) {
+        if (lineage.contains(generation) && start.lastIndex() >= index && start.lastIndex() < endIndex) {
+          firstIndex = Math.min(firstIndex, start.lastIndex() + 1);
+        }
+      }
+    }
+    return firstIndex == Long.MAX_VALUE ? 0 : firstIndex;
+  }
+
+  private static HistoryRequest.Entries createRequest(HistoryCursor.Range range, int maxBytes) {
+    return new HistoryRequest.Entries(
+        range.generation(), range.getStart(), range.lastSlot(), maxBytes);
+  }
+
+  /** Frees the memory for good. */
+  synchronized void close() {
+    closed = true;
+    recentEntries.trimTo(0);
+  }
+}

@@ -1,0 +1,97 @@
+package org.baton.subscriber;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.baton.api.SubscriptionException;
+import org.baton.api.SubscriptionException.Reason;
+import org.baton.subscriber.SubscriptionMessage.Sources;
+
+/**
+ * Chooses the members that a subscriber asks, in rounds. One member may lag, or lack a part of the
+ * history, so a round has a failure only if all members that may have history agree on it.
+ */
+final class SourceSearch {
+  private final List<String> seeds;
+  private final RandomGenerator random;
+  private final Set<String> askedAddresses = new HashSet<>();
+  private final Map<String, SubscriptionException> failures = new LinkedHashMap<>();
+  private Sources sources = new Sources(List.of(), List.of());
+
+  SourceSearch(List<String> seeds, RandomGenerator random) {
+    this.seeds = seeds;
+    this.random = random;
+  }
+
+  void setSources(Sources latest) {
+    if (!latest.archives().isEmpty()) {
+      sources = latest;
+    }
+  }
+
+  boolean knowsSources() {
+    return !sources.archives().isEmpty();
+  }
+
+  void startRound() {
+    askedAddresses.clear();
+    failures.clear();
+  }
+
+  /** The member at {@code address} is not asked again in this round. */
+  void exclude(String address) {
+    askedAddresses.add(address);
+  }
+
+  void recordFailure(String address, SubscriptionException failure) {
+    failures.put(address, failure);
+  }
+
+  /** Is empty at the end of the round. The random order spreads subscribers over the archives. */
+  Optional<String> selectNext() {
+    if (findCommonFailure().isPresent() && knowsSources()) {
+      return Optional.empty();
+    }
+    return Stream.of(sources.archives(), sources.formerArchives(), seeds)
+        .flatMap(this::shuffle)
+        .filter(it -> !askedAddresses.contains(it))
+        .findFirst();
+  }
+
+  private Stream<String> shuffle(List<String> addresses) {
+    List<String> copy = new ArrayList<>(addresses);
+    Collections.shuffle(copy, random);
+    return copy.stream();
+  }
+
+  /** Before any member has named the sources, the failure of any seed counts. */
+  Optional<SubscriptionException> findCommonFailure() {
+    if (!knowsSources()) {
+      return failures.values().stream().findFirst();
+    }
+    List<String> addresses = new ArrayList<>(sources.archives());
+    addresses.addAll(sources.formerArchives());
+    if (!failures.keySet().containsAll(addresses)) {
+      return Optional.empty();
+    }
+    List<SubscriptionException> answers = addresses.stream().map(failures::get).toList();
+    return answers.stream().map(SubscriptionException::getReason).distinct().count() > 1
+        ? Optional.empty()
+        : answers.stream().min(Comparator.comparingLong(SourceSearch::getRank));
+  }
+
+  /** Prefers the answer with the most history. */
+  private static long getRank(SubscriptionException failure) {
+    return failure.getReason() == Reason.HISTORY_TRIMMED && failure.getIndex() > 0
+        ? Long.MIN_VALUE + failure.getIndex()
+        : -failure.getIndex();
+  }
+}

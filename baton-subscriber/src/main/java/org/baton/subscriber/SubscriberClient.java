@@ -1,0 +1,353 @@
+package org.baton.subscriber;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.baton.api.Application;
+import org.baton.api.SubscriberConfig;
+import org.baton.api.Subscription;
+import org.baton.api.SubscriptionException;
+import org.baton.api.SubscriptionException.Reason;
+import org.baton.api.SubscriptionStart;
+import org.baton.core.member.history.EntryBatch;
+import org.baton.core.member.history.HistoryCursor;
+import org.baton.core.member.history.HistoryEntry;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.Backoff;
+import org.baton.core.timing.TimingConfig;
+import org.baton.subscriber.SubscriptionMessage.Entries;
+import org.baton.subscriber.SubscriptionMessage.Failure;
+import org.baton.subscriber.SubscriptionMessage.Fetch;
+import org.baton.subscriber.SubscriptionMessage.Unavailable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * A subscriber. It fetches from one member at a time, on the thread of its {@link Scheduler}, and
+ * asks the next one whenever that fails. All its state is its cursor.
+ */
+public final class SubscriberClient implements Subscription {
+  private static final Logger LOG = PlainTextLogger.getLogger(SubscriberClient.class);
+  private static final TimingConfig TIMING = TimingConfig.DEFAULT;
+
+  /** The next batch arrives while the application consumes the last one. */
+  private static final int MAX_QUEUED_BATCH_COUNT = 3;
+
+  private static final long MIN_REPLY_TIMEOUT_NANOS = TIMING.getMaxHealthySilenceNanos();
+  private static final long MAX_REPLY_TIMEOUT_NANOS = 32 * MIN_REPLY_TIMEOUT_NANOS;
+  private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  /** What a subscriber runs on. {@code deliveryExecutor} runs its tasks in order. */
+  public record Environment(
+      Scheduler scheduler,
+      SubscriberLink.Connector connector,
+      Executor deliveryExecutor,
+      ByteBufAllocator allocator,
+      RandomGenerator random) {}
+
+  private final String name;
+  private final Environment environment;
+  private final Scheduler scheduler;
+  private final SourceSearch search;
+  private final SubscriberDelivery delivery;
+  private final Backoff backoff = new Backoff(TIMING.getGracePeriodNanos());
+  private final boolean startsAtOldest;
+  private HistoryCursor cursor;
+  private @Nullable Attempt attempt;
+  private boolean started;
+  private boolean finished;
+  private boolean hasWarned;
+  private int queuedBatchCount;
+  private long replyTimeoutNanos = MIN_REPLY_TIMEOUT_NANOS;
+  private long servedNanos;
+  private @Nullable Reason failureReason;
+  private long failureNanos;
+  private volatile Optional<String> source = Optional.empty();
+  private volatile long durableIndex;
+  private volatile String problem = "";
+
+  private SubscriberClient(
+      SubscriberConfig config,
+      SubscriptionStart start,
+      Application application,
+      Environment environment) {
+    this.environment = environment;
+    name = config.name();
+    scheduler = environment.scheduler();
+    search = new SourceSearch(config.seeds(), environment.random());
+    delivery = new SubscriberDelivery(application, environment.deliveryExecutor());
+    startsAtOldest = start instanceof SubscriptionStart.Oldest;
+    cursor =
+        switch (start) {
+          case SubscriptionStart.Oldest() -> HistoryCursor.atIndex(1);
+          case SubscriptionStart.Live() -> HistoryCursor.LIVE;
+          case SubscriptionStart.AtIndex(long index) -> HistoryCursor.atIndex(index);
+          case SubscriptionStart.After(var position) -> HistoryCursor.after(position);
+        };
+    servedNanos = scheduler.nanoTime();
+  }
+
+  public static SubscriberClient start(
+      SubscriberConfig config,
+      SubscriptionStart start,
+      Application application,
+      Environment environment) {
+    var client = new SubscriberClient(config, start, application, environment);
+    client.scheduler.schedule(0, client::askNextMember);
+    client.scheduler.schedule(0, client::checkTimeout);
+    return client;
+  }
+
+  @Override
+  public CompletableFuture<Void> whenStarted() {
+    return delivery.started.copy();
+  }
+
+  @Override
+  public CompletableFuture<Void> whenTerminated() {
+    return delivery.terminated.copy();
+  }
+
+  @Override
+  public Status getStatus() {
+    return new Status(source, delivery.getConsumedIndex(), durableIndex, problem);
+  }
+
+  /** Does not wait. */
+  @Override
+  public void close() {
+    delivery.stop();
+    scheduler.schedule(0, () -> finish(null));
+  }
+
+  private void finish(@Nullable SubscriptionException failure) {
+    if (!finished) {
+      finished = true;
+      endAttempt();
+      delivery.finish(failure);
+    }
+  }
+
+  private void endAttempt() {
+    Attempt ended = attempt;
+    attempt = null;
+    source = Optional.empty();
+    if (ended != null && ended.link != null) {
+      ended.link.close();
+    }
+  }
+
+  private void askNextMember() {
+    if (finished) {
+      return;
+    }
+    String address = search.selectNext().orElse(null);
+    if (address == null) {
+      endRound();
+      return;
+    }
+    search.exclude(address);
+    attempt = new Attempt(address);
+    environment.connector().connect(address, attempt);
+  }
+
+  private void endRound() {
+    SubscriptionException failure = search.findCommonFailure().orElse(null);
+    Reason reason = failure == null ? null : failure.getReason();
+    long nowNanos = scheduler.nanoTime();
+    if (reason != failureReason) {
+      failureReason = reason;
+      failureNanos = nowNanos;
+    }
+    if (failure != null && isBeforeOldest(failure)) {
+      cursor = HistoryCursor.atIndex(failure.getIndex());
+      failureReason = null;
+    } else if (failure != null && nowNanos - failureNanos >= getConfirmationNanos(failure)) {
+      finish(failure);
+    } else if (!hasWarned && nowNanos - servedNanos > TIMING.removalDeadlineNanos()) {
+      hasWarned = true;
+      LOG.warn("No member serves the subscriber {}, which keeps trying. {}", name, problem);
+    }
+    search.startRound();
+    scheduler.schedule(backoff.recordAttempt(MIN_RETRY_DELAY_NANOS), this::askNextMember);
+  }
+
+  private boolean isBeforeOldest(SubscriptionException failure) {
+    return startsAtOldest
+        && !started
+        && failure.getReason() == Reason.HISTORY_TRIMMED
+        && failure.getIndex() > cursor.getFirstIndex();
+  }
+
+  /**
+   * Returns how long all sources must agree. They may not have learned yet what is durable. A
+   * running subscriber also waits for a crashed archive to return, and for renewed credentials.
+   */
+  private long getConfirmationNanos(SubscriptionException failure) {
+    return switch (failure.getReason()) {
+      case HISTORY_TRIMMED ->
+          started ? TIMING.getProgressTimeoutNanos() : TIMING.toleratedPauseNanos();
+      case REFUSED, UNSUPPORTED -> started ? TIMING.getProgressTimeoutNanos() : 0;
+      default -> TIMING.toleratedPauseNanos();
+    };
+  }
+
+  private void checkTimeout() {
+    if (finished) {
+      return;
+    }
+    Attempt current = attempt;
+    if (current != null
+        && current.awaitsReply
+        && scheduler.nanoTime() - current.requestNanos > replyTimeoutNanos) {
+      long timeoutMillis = replyTimeoutNanos / 1_000_000;
+      if (current.link != null) {
+        // A batch may need this long on the subscriber's link.
+        replyTimeoutNanos = Math.min(2 * replyTimeoutNanos, MAX_REPLY_TIMEOUT_NANOS);
+      }
+      current.fail("no reply within " + timeoutMillis + " ms");
+    }
+    scheduler.schedule(SubscriberServer.HEARTBEAT_NANOS, this::checkTimeout);
+  }
+
+  private void onBatchConsumed() {
+    queuedBatchCount--;
+    if (delivery.isStopped()) {
+      finish(null);
+    } else if (attempt != null) {
+      attempt.sendFetch();
+    }
+  }
+
+  /** One connection. Its events count only while it is the current attempt. */
+  private final class Attempt implements SubscriberLink.Listener {
+    final String address;
+    @Nullable SubscriberLink link;
+    boolean awaitsReply = true;
+    long requestNanos = scheduler.nanoTime();
+
+    Attempt(String address) {
+      this.address = address;
+    }
+
+    @Override
+    public void onOpened(SubscriberLink opened) {
+      if (attempt != this) {
+        opened.close();
+        return;
+      }
+      link = opened;
+      awaitsReply = false;
+      sendFetch();
+    }
+
+    void sendFetch() {
+      if (link != null && !awaitsReply && queuedBatchCount < MAX_QUEUED_BATCH_COUNT) {
+        awaitsReply = true;
+        requestNanos = scheduler.nanoTime();
+        long consumedIndex = started ? delivery.getConsumedIndex() : cursor.position().index();
+        link.send(new Fetch(name, cursor, consumedIndex).encode());
+      }
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+      if (attempt != this) {
+        return;
+      }
+      awaitsReply = false;
+      try {
+        switch (SubscriptionMessage.readFrom(frame)) {
+          case Entries entries -> acceptEntries(entries, frame);
+          case Failure(var sources, Reason reason, long index, String detail) -> {
+            search.setSources(sources);
+            search.recordFailure(address, new SubscriptionException(reason, index, detail));
+            fail(detail);
+          }
+          case Unavailable(var sources, String detail) -> {
+            search.setSources(sources);
+            fail(detail);
+          }
+          case Fetch _ -> fail("it has sent a request");
+        }
+      } catch (IOException | RuntimeException e) {
+        fail("its reply is invalid: " + e);
+      }
+    }
+
+    private void acceptEntries(Entries reply, ByteBuf frame) throws IOException {
+      HistoryCursor.Range range = reply.range();
+      List<HistoryEntry> entries = frame.isReadable() ? readEntries(range, frame) : List.of();
+      recordService(reply);
+      cursor = entries.isEmpty() ? range.cursor() : range.advanceTo(entries.getLast().position());
+      if (!entries.isEmpty()) {
+        queuedBatchCount++;
+        delivery.deliverEntries(
+            range, entries, () -> scheduler.schedule(0, SubscriberClient.this::onBatchConsumed));
+      }
+      sendFetch();
+    }
+
+    /** Verifies all checksums, and leaves the decompression to the delivery. */
+    private List<HistoryEntry> readEntries(HistoryCursor.Range range, ByteBuf frame)
+        throws IOException {
+      List<HistoryEntry> entries = new ArrayList<>();
+      try (var batch = new EntryBatch(new ByteBufInputStream(frame.skipBytes(1)), range.getStart())) {
+        batch.readEntries(entries, environment.allocator(), 0);
+        return entries;
+      } catch (IOException | RuntimeException e) {
+        entries.forEach(HistoryEntry::release);
+        throw e;
+      }
+    }
+
+    private void recordService(Entries reply) {
+      servedNanos = scheduler.nanoTime();
+      replyTimeoutNanos =
+          Math.clamp(
+              4 * (servedNanos - requestNanos), MIN_REPLY_TIMEOUT_NANOS, MAX_REPLY_TIMEOUT_NANOS);
+      durableIndex = reply.durableIndex();
+      search.setSources(reply.sources());
+      if (source.isEmpty()) {
+        LOG.info("The subscriber {} reads from {}", name, address);
+        source = Optional.of(address);
+        problem = "";
+        hasWarned = false;
+        failureReason = null;
+        backoff.reset();
+        search.startRound();
+        search.exclude(address);
+      }
+      if (!started) {
+        started = true;
+        delivery.start(reply.range().cursor().position().index());
+      }
+    }
+
+    @Override
+    public void onClosed(String reason, boolean isRefusal) {
+      if (attempt == this && isRefusal) {
+        search.recordFailure(
+            address, new SubscriptionException(Reason.REFUSED, 0, address + ": " + reason));
+      }
+      fail(reason);
+    }
+
+    void fail(String reason) {
+      if (attempt == this) {
+        problem = address + ": " + reason;
+        endAttempt();
+        askNextMember();
+      }
+    }
+  }
+}

@@ -1,0 +1,365 @@
+package org.baton.subscriber;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.baton.api.Peer;
+import org.baton.api.SubscriptionException;
+import org.baton.api.SubscriptionException.Reason;
+import org.baton.core.member.history.HistoryCursor;
+import org.baton.core.member.history.HistoryExtent;
+import org.baton.core.member.history.HistoryFeed;
+import org.baton.core.state.Durability;
+import org.baton.core.state.GroupState;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.TimingConfig;
+import org.baton.spi.codec.MalformedMessageException;
+import org.baton.subscriber.SubscriptionMessage.Entries;
+import org.baton.subscriber.SubscriptionMessage.Failure;
+import org.baton.subscriber.SubscriptionMessage.Fetch;
+import org.baton.subscriber.SubscriptionMessage.Sources;
+import org.baton.subscriber.SubscriptionMessage.Unavailable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * Answers the subscribers of one member, on the thread of its {@link Scheduler}. It holds at most
+ * one batch for each, so none can delay the member or fill its memory.
+ */
+public final class SubscriberServer {
+  public static final int MAX_SUBSCRIBER_COUNT = 100;
+  public static final Map<String, Long> INITIAL_COUNTERS = createCounters(0, 0, 0);
+
+  /** The longest wait of a request for new entries. */
+  static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(250);
+
+  private static final Logger LOG = PlainTextLogger.getLogger(SubscriberServer.class);
+  private static final int MIN_LEVEL = 2;
+  private static final int MAX_BATCH_BYTES = 2 << 20;
+
+  /** The least time between two replies that reach the end. It saves system calls and wake-ups. */
+  private static final long LINGER_NANOS = MILLISECONDS.toNanos(5);
+
+  private static final Sources NO_SOURCES = new Sources(List.of(), List.of());
+
+  private final Peer self;
+  private final HistoryFeed feed;
+  private final Scheduler scheduler;
+  private final Executor diskExecutor;
+  private final ByteBufAllocator allocator;
+  private final List<Session> sessions = new CopyOnWriteArrayList<>();
+  private final Queue<Runnable> diskReads = new ArrayDeque<>();
+  private final AtomicLong memoryByteCount = new AtomicLong();
+  private final AtomicLong diskByteCount = new AtomicLong();
+  private boolean isReadingDisk;
+  private @Nullable GroupState sourcesState;
+  private Sources sources = NO_SOURCES;
+
+  public SubscriberServer(
+      Peer self,
+      HistoryFeed feed,
+      Scheduler scheduler,
+      Executor diskExecutor,
+      ByteBufAllocator allocator) {
+    this.self = self;
+    this.feed = feed;
+    this.scheduler = scheduler;
+    this.diskExecutor = diskExecutor;
+    this.allocator = allocator;
+  }
+
+  /** Returns the listener for one connection. */
+  public SubscriberLink.Listener createSession() {
+    return new Session();
+  }
+
+  /** Returns the durable messages that each subscriber has yet to consume, by name. Thread-safe. */
+  public Map<String, Long> getLags() {
+    long durableIndex = feed.findHead().map(it -> it.end().lastIndex()).orElse(0L);
+    Map<String, Long> lags = new TreeMap<>();
+    for (Session session : sessions) {
+      Fetch fetch = session.lastFetch;
+      if (fetch != null && session.isServed) {
+        lags.merge(fetch.name(), Math.max(durableIndex - fetch.consumedIndex(), 0), Math::max);
+      }
+    }
+    return lags;
+  }
+
+  /** Thread-safe. */
+  public Map<String, Long> getCounters() {
+    return createCounters(sessions.size(), memoryByteCount.get(), diskByteCount.get());
+  }
+
+  private static Map<String, Long> createCounters(long count, long memoryBytes, long diskBytes) {
+    return Map.of(
+        "subscribers", count, "subscriber_memory_bytes", memoryBytes, "subscriber_disk_bytes", diskBytes);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The slots share one object until the state changes.
+  private void updateSources(GroupState state) {
+    if (state != sourcesState) {
+      sourcesState = state;
+      Map<Boolean, List<String>> addresses =
+          feed.listSources(state).stream()
+              .collect(
+                  Collectors.partitioningBy(
+                      it -> state.isArchiving(it.id()),
+                      Collectors.mapping(Peer::address, Collectors.toList())));
+      sources =
+          new Sources(
+              addresses.getOrDefault(true, List.of()), addresses.getOrDefault(false, List.of()));
+    }
+  }
+
+  private void wakeSessions() {
+    for (Session session : sessions) {
+      if (session.isWaiting) {
+        session.serveFetch();
+      }
+    }
+  }
+
+  /** The reads take turns, for at most half of the time. That leaves the disk to the syncs. */
+  private void startNextRead() {
+    Runnable read = diskReads.poll();
+    isReadingDisk = read != null;
+    if (read != null) {
+      diskExecutor.execute(
+          () -> {
+            long startNanos = scheduler.nanoTime();
+            read.run();
+            // A read that spanned a pause of this process does not double that pause.
+            long idleNanos =
+                Math.min(
+                    scheduler.nanoTime() - startNanos, TimingConfig.DEFAULT.getStallTimeoutNanos());
+            scheduler.schedule(idleNanos, this::startNextRead);
+          });
+    }
+  }
+
+  private final class Session implements SubscriberLink.Listener {
+    private @Nullable SubscriberLink link;
+    private volatile @Nullable Fetch lastFetch;
+    private volatile boolean isServed;
+    private volatile boolean closed;
+    private boolean isAnswered = true;
+    private boolean isWaiting;
+    private boolean isHeartbeatScheduled;
+    private long fetchNanos;
+    private long lingerEndNanos = scheduler.nanoTime();
+
+    @Override
+    public void onOpened(SubscriberLink opened) {
+      link = opened;
+      if (sessions.size() < MAX_SUBSCRIBER_COUNT) {
+        sessions.add(this);
+      }
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+      try {
+        if (!(SubscriptionMessage.readFrom(frame) instanceof Fetch fetch) || !isAnswered) {
+          throw new MalformedMessageException("expected one request at a time");
+        }
+        lastFetch = fetch;
+      } catch (MalformedMessageException e) {
+        LOG.warn("{} disconnects a subscriber: {}", self, e.getMessage());
+        closeLink();
+        return;
+      }
+      isAnswered = false;
+      fetchNanos = scheduler.nanoTime();
+      if (lingerEndNanos - fetchNanos > 0) {
+        scheduler.schedule(lingerEndNanos - fetchNanos, this::serveFetch);
+      } else {
+        serveFetch();
+      }
+    }
+
+    @Override
+    public void onClosed(String reason, boolean isRefusal) {
+      closed = true;
+      sessions.remove(this);
+    }
+
+    private void closeLink() {
+      onClosed("", false);
+      if (link != null) {
+        link.close();
+      }
+    }
+
+    private void serveFetch() {
+      isWaiting = false;
+      Fetch fetch = lastFetch;
+      HistoryFeed.Head head = feed.findHead().orElse(null);
+      if (closed || fetch == null) {
+        return;
+      }
+      if (head == null) {
+        sendUnavailable("it is not in a view");
+        return;
+      }
+      updateSources(head.state());
+      if (!sessions.contains(this)) {
+        sendUnavailable("it already serves " + MAX_SUBSCRIBER_COUNT + " subscribers");
+        closeLink();
+        return;
+      }
+      try {
+        var extent = new HistoryExtent(requireDurability(head.state()), head.end());
+        serveRange(fetch.cursor(), fetch.cursor().findRange(extent), head);
+      } catch (SubscriptionException e) {
+        sendFailure(e, head);
+      } catch (IOException | RuntimeException e) {
+        sendUnavailable(e.toString());
+      }
+    }
+
+    private static Durability requireDurability(GroupState state) {
+      if (state.durability().isEmpty()) {
+        throw new SubscriptionException(
+            Reason.UNSUPPORTED, 0, "the group is memory-only, so no message is durable");
+      }
+      if (state.getLevel() < MIN_LEVEL) {
+        throw new SubscriptionException(
+            Reason.UNSUPPORTED,
+            0,
+            "subscribers need feature level %d, and the group has level %d; run 'baton upgrade finalize'"
+                .formatted(MIN_LEVEL, state.getLevel()));
+      }
+      return state.durability().get();
+    }
+
+    private void serveRange(HistoryCursor cursor, HistoryCursor.Range range, HistoryFeed.Head head)
+        throws IOException {
+      boolean isArchiving = head.state().isArchiving(self.id());
+      if (isArchiving) {
+        feed.keepRecentEntries();
+      }
+      var reply = new Entries(sources, range, head.end().lastIndex());
+      if (!range.isEmpty()) {
+        List<ByteBuf> batch = feed.retainRecentEntries(range, MAX_BATCH_BYTES);
+        if (batch.isEmpty()) {
+          diskReads.add(() -> readFromDisk(reply, head));
+          if (!isReadingDisk) {
+            startNextRead();
+          }
+        } else {
+          sendEntries(reply, batch, memoryByteCount);
+        }
+      } else if (!isArchiving || !head.isCurrent()) {
+        sendUnavailable(isArchiving ? "nothing becomes durable there" : "it does not archive");
+      } else if (range.cursor().equals(cursor) && scheduler.nanoTime() - fetchNanos < HEARTBEAT_NANOS) {
+        awaitEntries(head);
+      } else {
+        sendReply(reply, List.of());
+      }
+    }
+
+    private void awaitEntries(HistoryFeed.Head head) {
+      isWaiting = true;
+      feed.setEndListener(
+          head.end(), () -> scheduler.schedule(0, SubscriberServer.this::wakeSessions));
+      if (!isHeartbeatScheduled) {
+        isHeartbeatScheduled = true;
+        scheduler.schedule(
+            fetchNanos + HEARTBEAT_NANOS - scheduler.nanoTime(),
+            () -> {
+              isHeartbeatScheduled = false;
+              if (isWaiting) {
+                serveFetch();
+              }
+            });
+      }
+    }
+
+    /** Runs on the disk's executor. */
+    private void readFromDisk(Entries reply, HistoryFeed.Head head) {
+      if (closed) {
+        return;
+      }
+      List<ByteBuf> batch = new ArrayList<>();
+      try {
+        batch.add(allocator.directBuffer(MAX_BATCH_BYTES / 4 * 5));
+        if (feed.readEntries(reply.range(), MAX_BATCH_BYTES, batch.getFirst())) {
+          List<ByteBuf> retained = List.of(batch.removeFirst());
+          scheduler.schedule(0, () -> sendEntries(reply, retained, diskByteCount));
+        } else {
+          SubscriptionException failure = describeMissingEntries(reply.range().cursor(), head);
+          scheduler.schedule(0, () -> sendFailure(failure, head));
+        }
+      } catch (IOException | RuntimeException | OutOfMemoryError e) {
+        scheduler.schedule(0, () -> sendUnavailable("it cannot read its archive: " + e));
+      } finally {
+        batch.forEach(ByteBuf::release);
+      }
+    }
+
+    private SubscriptionException describeMissingEntries(
+        HistoryCursor cursor, HistoryFeed.Head head) throws IOException {
+      long nextIndex =
+          feed.findSegmentAfter(
+              cursor.getFirstIndex(), head.state().durability().orElseThrow().record().lineage());
+      return new SubscriptionException(
+          Reason.HISTORY_TRIMMED,
+          nextIndex,
+          "no archive retains what follows index "
+              + cursor.position().index()
+              + (nextIndex == 0 ? "" : "; the history continues at index " + nextIndex));
+    }
+
+    private void sendEntries(Entries reply, List<ByteBuf> batch, AtomicLong counter) {
+      long byteCount = batch.stream().mapToLong(ByteBuf::readableBytes).sum();
+      counter.addAndGet(byteCount);
+      if (byteCount < MAX_BATCH_BYTES) {
+        lingerEndNanos = scheduler.nanoTime() + LINGER_NANOS;
+      }
+      sendReply(reply, batch);
+    }
+
+    /** A member that the group has left behind proves nothing. */
+    private void sendFailure(SubscriptionException failure, HistoryFeed.Head head) {
+      if (head.isCurrent()) {
+        sendReply(
+            new Failure(sources, failure.getReason(), failure.getIndex(), failure.getDetail()),
+            List.of());
+      } else {
+        sendUnavailable("nothing becomes durable there");
+      }
+    }
+
+    private void sendUnavailable(String detail) {
+      sendReply(new Unavailable(sources, detail), List.of());
+    }
+
+    private void sendReply(SubscriptionMessage reply, List<ByteBuf> batch) {
+      isAnswered = true;
+      // The first request of a subscriber that starts at the end has no index yet.
+      isServed = reply instanceof Entries && !HistoryCursor.LIVE.equals(requireNonNull(lastFetch).cursor());
+      if (closed || link == null) {
+        batch.forEach(ByteBuf::release);
+        return;
+      }
+      List<ByteBuf> parts = new ArrayList<>(batch);
+      parts.addFirst(reply.encode());
+      link.send(Unpooled.wrappedBuffer(parts.toArray(ByteBuf[]::new)));
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package org.baton.subscriber;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.baton.api.SubscriberConfig;
+import org.baton.api.SubscriptionException;
+import org.baton.core.member.history.HistoryCursor;
+import org.baton.spi.codec.Codec;
+import org.baton.spi.codec.MalformedMessageException;
+import org.baton.spi.codec.Since;
+
+/**
+ * The start of each frame of a subscription: a 32-bit length, then the {@link Codec} encoding. A
+ * subscriber sends one {@link Fetch} at a time, which has all that a member needs to answer it.
+ */
+@Since(2)
+public sealed interface SubscriptionMessage {
+  Codec<SubscriptionMessage> CODEC = Codec.of(SubscriptionMessage.class);
+
+  record Fetch(String name, HistoryCursor cursor, long consumedIndex)
+      implements SubscriptionMessage {
+    public Fetch {
+      SubscriberConfig.checkName(name);
+    }
+  }
+
+  /** The addresses of the members that archive, and of those that may still have history. */
+  record Sources(List<String> archives, List<String> formerArchives) {}
+
+  /** Any further bytes of the frame are a batch of the entries of {@code range}. */
+  record Entries(Sources sources, HistoryCursor.Range range, long durableIndex)
+      implements SubscriptionMessage {}
+
+  /** This member cannot continue the cursor. Another may. */
+  record Failure(Sources sources, SubscriptionException.Reason reason, long index, String detail)
+      implements SubscriptionMessage {}
+
+  /** This member does not know whether the cursor can be continued. */
+  record Unavailable(Sources sources, String detail) implements SubscriptionMessage {}
+
+  default ByteBuf encode() {
+    byte[] bytes = CODEC.encode(this);
+    return Unpooled.buffer(Integer.BYTES + bytes.length).writeInt(bytes.length).writeBytes(bytes);
+  }
+
+  /** Consumes the message. Throws {@link MalformedMessageException} if it is invalid. */
+  static SubscriptionMessage readFrom(ByteBuf frame) {
+    int length = frame.isReadable(Integer.BYTES) ? frame.readInt() : -1;
+    if (length < 0 || length > frame.readableBytes()) {
+      throw new MalformedMessageException("a frame is shorter than its length, " + length);
+    }
+    return CODEC.decode(ByteBufUtil.getBytes(frame.readSlice(length)));
+  }
+}
