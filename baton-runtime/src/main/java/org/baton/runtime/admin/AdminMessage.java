@@ -16,6 +16,7 @@ import org.baton.core.state.UpgradeStatus;
 import org.baton.core.system.VersionedCodec;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
+import org.baton.spi.codec.Since;
 import org.baton.transport.AdminConnection;
 
 /**
@@ -42,17 +43,32 @@ sealed interface AdminMessage {
       SwapRequest.Mode mode,
       List<ModuleSpec> modules,
       List<byte[]> jars,
-      String authorization)
+      String authorization,
+      @Since(2) long shadowNanos,
+      @Since(2) long declaredLatencyNanos)
       implements AdminMessage {
     static Swap of(SwapRequest request) {
       List<byte[]> jars = request.artifacts().stream().map(Artifact::copyBytes).toList();
       return new Swap(
-          request.id(), request.mode(), request.modules(), jars, request.authorization());
+          request.id(),
+          request.mode(),
+          request.modules(),
+          jars,
+          request.authorization(),
+          request.shadow().toNanos(),
+          request.declaredLatency().toNanos());
     }
 
     SwapRequest toRequest() {
       List<Artifact> artifacts = jars.stream().map(Artifact::new).toList();
-      return new SwapRequest(id, mode, modules, artifacts, authorization);
+      return new SwapRequest(
+          id,
+          mode,
+          modules,
+          artifacts,
+          authorization,
+          Duration.ofNanos(shadowNanos),
+          Duration.ofNanos(declaredLatencyNanos));
     }
   }
 
