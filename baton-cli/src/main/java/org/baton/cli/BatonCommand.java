@@ -1,5 +1,6 @@
 package org.baton.cli;
 
+import org.baton.cli.operator.StandardOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -117,7 +118,7 @@ public final class BatonCommand {
     if (named.stream().anyMatch(AdminCommand.class::isAssignableFrom)) {
       AdminClient.preloadLibraries();
     }
-    return createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments);
+    return createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).setOut(new StandardOutput()).execute(arguments);
   }
 
   /** The JVM has already replaced each byte that it could not decode with U+FFFD. */

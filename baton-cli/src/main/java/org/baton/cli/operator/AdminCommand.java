@@ -1,5 +1,6 @@
 package org.baton.cli.operator;
 
+import org.baton.api.SubscriberConfig;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -52,10 +53,7 @@ public abstract class AdminCommand implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     try {
       prepareRequest();
-      AdminClient client =
-          new AdminClient(
-              resolveAddresses(), security.getGroup(), security.getCredentials(Role.OPERATOR));
-      return run(client, client.getStatus());
+      return connectAndRun();
     } catch (UnavailableException e) {
       console.printError("no member accepted the connection: " + e.getMessage());
       return EXIT_UNREACHABLE;
@@ -63,6 +61,19 @@ public abstract class AdminCommand implements Callable<Integer> {
       console.printError(String.valueOf(e.getMessage()));
       return ExitCode.USAGE;
     }
+  }
+
+  int connectAndRun() throws IOException, InterruptedException, UnavailableException {
+    AdminClient client =
+        new AdminClient(
+            resolveAddresses(), security.getGroup(), security.getCredentials(Role.OPERATOR));
+    return run(client, client.getStatus());
+  }
+
+  final SubscriberConfig createSubscriberConfig(String name) throws IOException {
+    List<String> seeds = resolveAddresses();
+    return new SubscriberConfig(
+        security.getGroup(), name, seeds, security.getSubscriberCredentials());
   }
 
   final SwapRequest signRequest(SwapRequest request) {

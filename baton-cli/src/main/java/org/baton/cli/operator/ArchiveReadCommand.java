@@ -1,5 +1,7 @@
 package org.baton.cli.operator;
 
+import java.util.function.BiConsumer;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -97,7 +99,7 @@ final class ArchiveReadCommand implements Callable<Integer> {
                     .orElse("may have replaced its last messages")
                 + "; read a current archive member's directory");
       }
-      if (!printRange(messages, lastIndex)) {
+      if (!printRange(messages, lastIndex, new MessagePrinter(console))) {
         return AdminCommand.EXIT_FAILED;
       }
       return reportEnd(messages, isArchiving && !messages.isSuperseded());
@@ -149,14 +151,10 @@ final class ArchiveReadCommand implements Callable<Integer> {
   }
 
   /** Returns false if it has reported missing messages. */
-  private boolean printRange(ArchivedMessages messages, long lastIndex) throws IOException {
+  private boolean printRange(ArchivedMessages messages, long lastIndex, MessagePrinter printer) throws IOException {
     for (boolean isComplete = true; ; isComplete = false) {
       try {
-        if (includesUnconfirmed) {
-          messages.readWithUnconfirmed(nextIndex, lastIndex, this::printMessage);
-        } else {
-          messages.read(nextIndex, lastIndex, message -> printMessage(message, true));
-        }
+        printUpToGap(messages, lastIndex, printer);
         return isComplete;
       } catch (IOException e) {
         Long resumeIndex = messages.listFirstIndexes().higher(nextIndex);
@@ -172,9 +170,22 @@ final class ArchiveReadCommand implements Callable<Integer> {
     }
   }
 
-  private void printMessage(Message message, boolean isConfirmed) {
-    MessageLine.printMessage(message, !isConfirmed, console);
-    nextIndex = message.index() + 1;
+  private void printUpToGap(ArchivedMessages messages, long lastIndex, MessagePrinter printer)
+      throws IOException {
+    BiConsumer<Message, Boolean> consumer =
+        (message, isConfirmed) -> {
+          printer.printMessage(message, !isConfirmed);
+          nextIndex = message.index() + 1;
+        };
+    try (Closeable _ = printer::flush) {
+      if (includesUnconfirmed) {
+        messages.readWithUnconfirmed(nextIndex, lastIndex, consumer);
+      } else {
+        messages.read(nextIndex, lastIndex, message -> consumer.accept(message, true));
+      }
+    } finally {
+      nextIndex = console.hasOutputFailed() ? printer.getFailedIndex() : nextIndex;
+    }
   }
 
   private int reportIncomplete(String cause) {

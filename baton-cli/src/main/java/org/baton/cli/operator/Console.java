@@ -1,5 +1,7 @@
 package org.baton.cli.operator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.nio.charset.Charset;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Collection;
@@ -46,6 +48,26 @@ final class Console {
     if (hasOutputFailed()) {
       throw new IOException(OUTPUT_FAILURE);
     }
+  }
+
+  boolean isJson() {
+    return json;
+  }
+
+  /** Returns the encoding of the argument of {@link #printBytes}. */
+  Charset getCharset() {
+    return command.commandLine().getOut() instanceof StandardOutput ? System.out.charset() : UTF_8;
+  }
+
+  /** Prints text that is escaped already. */
+  void printBytes(byte[] text, int length) {
+    PrintWriter output = command.commandLine().getOut();
+    if (output instanceof StandardOutput) {
+      System.out.write(text, 0, length);
+    } else {
+      output.write(new String(text, 0, length, UTF_8));
+    }
+    output.flush();
   }
 
   /** Tells whether output was lost, for example to a closed pipe or a full disk. */

@@ -1,5 +1,6 @@
 package org.baton.cli.operator;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
@@ -31,7 +32,7 @@ final class SecurityOptions {
       defaultValue = "${env:BATON_IDENTITY}",
       description =
           "The NAME of the credential files. Default: $BATON_IDENTITY, or else 'member' for a"
-              + " member and 'operator' for the other commands.")
+              + " member, 'subscriber' for a subscriber, and 'operator' for the other commands.")
   private @Nullable String identity;
 
   @Option(
@@ -62,5 +63,15 @@ final class SecurityOptions {
     }
     String name = Objects.requireNonNullElse(identity, role.toString());
     return Optional.ofNullable(directory).map(path -> Credentials.inDirectory(path, name));
+  }
+
+  /** A directory from before release 0.4.0 has only an operator's, which may subscribe too. */
+  Optional<Credentials> getSubscriberCredentials() {
+    Optional<Credentials> operator = getCredentials(Role.OPERATOR);
+    Optional<Credentials> subscriber = getCredentials(Role.SUBSCRIBER);
+    return operator
+        .filter(it -> Files.exists(it.certificateChain()))
+        .filter(_ -> !Files.exists(subscriber.orElseThrow().certificateChain()))
+        .or(() -> subscriber);
   }
 }

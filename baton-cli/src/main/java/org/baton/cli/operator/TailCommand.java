@@ -1,5 +1,7 @@
 package org.baton.cli.operator;
 
+import org.jspecify.annotations.Nullable;
+import org.baton.api.SubscriptionStart;
 import java.io.IOException;
 import java.util.concurrent.CancellationException;
 import org.baton.core.member.diagnostics.MessageTap;
@@ -14,13 +16,17 @@ import picocli.CommandLine.Option;
 @Command(
     name = "tail",
     description = {
-      "Print messages as they are ordered, one a line: index, sender, sequence number and payload.",
-      "The member never waits for this command. It skips the messages that are not read in time,"
-          + " and their indexes go to standard error. With --json, the payload is exact, in Base64."
+      "Print messages, one a line: index, sender, sequence number and payload. With --json, the"
+          + " payload is exact, in Base64.",
+      "With --from, this command is a subscriber. It prints every durable message once, and"
+          + " continues through failures and restarts of the group.",
+      "Without it, one member sends an operator what is read in time. The indexes of the other"
+          + " messages go to standard error."
     },
     exitCodeList = {
       "0:--count consecutive messages were printed.",
-      "1:Messages were skipped, a write failed, or the member stopped or lost its majority.",
+      "1:A write failed. With --from: the history was trimmed or abandoned meanwhile. Without:"
+          + " messages were skipped, or the member stopped or lost its majority.",
       AdminCommand.EXIT_BAD_INPUT_HELP,
       AdminCommand.EXIT_UNREACHABLE_HELP
     })
@@ -30,6 +36,20 @@ public final class TailCommand extends AdminCommand {
       paramLabel = "N",
       description = "Stop after N messages. Default: no limit.")
   private long remainingCount = Long.MAX_VALUE;
+
+  @Option(
+      names = "--from",
+      paramLabel = "START",
+      description =
+          "An index, 'oldest', 'live', or the position that --json printed for the last message"
+              + " that you have.")
+  private @Nullable String start;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "The subscriber's label in the metrics. Default: ${DEFAULT-VALUE}.")
+  private String name = "tail";
 
   private boolean hasSkipped;
 
@@ -41,11 +61,22 @@ public final class TailCommand extends AdminCommand {
   }
 
   @Override
+  int connectAndRun() throws IOException, InterruptedException, UnavailableException {
+    if (start == null) {
+      return super.connectAndRun();
+    }
+    SubscriptionStart parsed = SubscriptionOutput.parseStart(start);
+    return new SubscriptionOutput(console, remainingCount)
+        .printMessages(createSubscriberConfig(name), parsed);
+  }
+
+  @Override
   int run(AdminClient client, MemberReport report) throws UnavailableException {
+    var printer = new MessagePrinter(console);
     try (AdminClient.MessageStream stream = client.openMessageStream(report.member())) {
       console.printProgress("following " + report.member());
       while (remainingCount > 0) {
-        stream.receiveBatches().forEach(this::printBatch);
+        stream.receiveBatches().forEach(batch -> printBatch(batch, printer));
       }
     } catch (IOException | CancellationException e) {
       console.printError("the output stops here: " + e.getMessage());
@@ -54,7 +85,7 @@ public final class TailCommand extends AdminCommand {
     return hasSkipped ? EXIT_FAILED : ExitCode.OK;
   }
 
-  private void printBatch(MessageTap.Batch batch) {
+  private void printBatch(MessageTap.Batch batch, MessagePrinter printer) {
     if (batch.isSkipped() && remainingCount > 0) {
       hasSkipped = true;
       console.printError(
@@ -67,9 +98,7 @@ public final class TailCommand extends AdminCommand {
     batch.replayTo(
         message -> {
           if (remainingCount > 0) {
-            MessageLine.printMessage(message, console);
-            remainingCount--;
-          }
-        });
+            printer.printMessage(message, /* unconfirmed= */ false); remainingCount--; } });
+ printer.flush();
   }
 }

@@ -1,5 +1,6 @@
 package org.baton.core.text;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -8,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes text from users and other members safe for a terminal or a log line. */
 public final class PlainText {
-  /** Control and format characters, which include direction overrides, and line separators. */
-  private static final Pattern NON_PRINTING = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
-
   private static final int MAX_LISTED_ITEMS = 5;
 
   private PlainText() {}
@@ -28,9 +26,30 @@ public final class PlainText {
 
   /** Returns the string value of {@code value}, with non-printing characters as Unicode escapes. */
   public static String escape(@Nullable Object value) {
-    return NON_PRINTING
-        .matcher(String.valueOf(value))
-        .replaceAll(
-            match -> Matcher.quoteReplacement("\\u%04x".formatted(match.group().codePointAt(0))));
+    String text = String.valueOf(value);
+    StringBuilder escaped = new StringBuilder(text.length());
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      index += Character.charCount(codePoint);
+      if (!isNonPrinting(codePoint)) {
+        escaped.appendCodePoint(codePoint);
+      } else if (Character.isBmpCodePoint(codePoint)) {
+        escaped.append("\\u").append(HexFormat.of().toHexDigits((char) codePoint));
+      } else {
+        escaped.append("\\u").append(Integer.toHexString(codePoint));
+      }
+    }
+    return escaped.toString();
+  }
+
+  /** Control and format characters, which include direction overrides, and line separators. */
+  private static boolean isNonPrinting(int codePoint) {
+    return switch (Character.getType(codePoint)) {
+      case Character.CONTROL,
+          Character.FORMAT,
+          Character.LINE_SEPARATOR,
+          Character.PARAGRAPH_SEPARATOR -> true;
+      default -> false;
+    };
   }
 }

@@ -1,0 +1,10 @@
+package org.baton.cli.operator;
+
+import java.io.PrintWriter;
+
+/** The process's standard output, to which a {@link Console} may also write bytes directly. */
+public final class StandardOutput extends PrintWriter {
+  public StandardOutput() {
+    super(System.out, true, System.out.charset());
+  }
+}
