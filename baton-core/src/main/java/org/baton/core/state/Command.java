@@ -245,6 +245,10 @@ public sealed interface Command {
   /** A member has taken over its node. This only informs applications and later joiners. */
   record RecordDelegate(long nodeId, long term, long memberId) implements Command {}
 
+  /** The node's delegate in {@code term} is in {@code zone}. */
+  @Since(2)
+  record RecordZone(long nodeId, long term, String zone) implements Command {}
+
   /**
    * Changes nothing. A member that executes its own barrier has executed every slot that was
    * decided before it chose {@code sequence}.
