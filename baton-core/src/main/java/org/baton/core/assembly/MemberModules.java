@@ -113,7 +113,7 @@ record MemberModules(
                     local,
                     protocolExecutor,
                     deliveryQueue.getBacklog(),
-                    output.getMemoryHistory(),
+                    output.getMemoryHistory(), output.getHistoryFeed(),
                     retention,
                     terminator));
 

@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.core.member.history.HistoryFeed;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import java.util.Optional;
@@ -60,7 +61,7 @@ final class StackDriver implements Network.Receiver {
         new MemoryHistory(local, () -> getModules().node().getDelegation().isDelegate());
     this.output =
         new DurableOutput(
-            local.platform()::nanoTime, sendQueue, deliveryQueue, status, memoryHistory);
+            local.platform()::nanoTime, sendQueue, deliveryQueue, status, memoryHistory, new HistoryFeed(local));
     var port =
         new MemberPort(this::createReport, sendQueue, deliveryQueue, () -> getModules().library());
     this.modules = MemberModules.install(local, deliveryQueue, output, status, port, lifecycle);

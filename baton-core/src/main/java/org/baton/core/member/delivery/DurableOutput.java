@@ -1,5 +1,6 @@
 package org.baton.core.member.delivery;
 
+import org.baton.core.member.history.HistoryFeed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -27,6 +28,7 @@ public final class DurableOutput implements DurabilityGate.Output {
   private final List<MessageTap> taps = new CopyOnWriteArrayList<>();
   private final List<ExecutedSlot> slots = new ArrayList<>();
   private final MemoryHistory memoryHistory;
+  private final HistoryFeed historyFeed;
 
   /** The last omitted slot before {@link #slots}, or 0. */
   private long skippedSlot;
@@ -38,8 +40,10 @@ public final class DurableOutput implements DurabilityGate.Output {
       SendQueue sendQueue,
       DeliveryQueue deliveryQueue,
       StatusPublisher status,
-      MemoryHistory memoryHistory) {
+      MemoryHistory memoryHistory,
+      HistoryFeed historyFeed) {
     this.memoryHistory = memoryHistory;
+    this.historyFeed = historyFeed;
     this.sendQueue = sendQueue;
     this.deliveryQueue = deliveryQueue;
     this.status = status;
@@ -54,6 +58,10 @@ public final class DurableOutput implements DurabilityGate.Output {
   /** Thread-safe. */
   public MemoryHistory getMemoryHistory() {
     return memoryHistory;
+  }
+
+  public HistoryFeed getHistoryFeed() {
+    return historyFeed;
   }
 
   /** Thread-safe. */
@@ -108,6 +116,7 @@ public final class DurableOutput implements DurabilityGate.Output {
     slots.clear();
     skippedSlot = position.slotIndex();
     skippedArchivedSlot = archivedSlot;
+    historyFeed.skipTo(new ArchivePosition(archivedSlot, position.lastIndex()));
     taps.forEach(tap -> tap.skipMessages(status.getOrderedIndex(), position.lastIndex()));
     status.setOrderedIndex(position.lastIndex());
   }
@@ -117,6 +126,7 @@ public final class DurableOutput implements DurabilityGate.Output {
     ExecutedSlot slot = entry.slot();
     slots.add(slot);
     memoryHistory.append(previous, entry);
+    historyFeed.append(previous, entry);
     acceptanceMonitor.recordDelivered(slot);
     if (!taps.isEmpty()) {
       taps.forEach(tap -> tap.offerSlot(slot));
@@ -132,5 +142,6 @@ public final class DurableOutput implements DurabilityGate.Output {
   @Override
   public void onStateFinal(GroupState state) {
     status.setFinalState(state);
+    historyFeed.setFinalState(state);
   }
 }

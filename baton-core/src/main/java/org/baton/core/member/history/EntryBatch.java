@@ -17,7 +17,7 @@ import org.baton.core.storage.segment.ArchiveReader.Entry;
 import org.baton.core.storage.segment.FileCopy;
 
 /** A source's reply with one or more consecutive entries. One thread at a time uses it. */
-final class EntryBatch implements Closeable {
+public final class EntryBatch implements Closeable {
   private final DataInputStream input;
   private final ArchivePosition start;
   private final ArchivePosition end;
@@ -28,7 +28,7 @@ final class EntryBatch implements Closeable {
    * Reads only the header, which does not block. Throws unless the entries begin at {@code
    * expected}.
    */
-  EntryBatch(InputStream spooled, HistoryStart expected) throws IOException {
+  public EntryBatch(InputStream spooled, HistoryStart expected) throws IOException {
     input = new DataInputStream(spooled);
     start = ArchivePosition.readFrom(input);
     end = ArchivePosition.readFrom(input);
@@ -44,9 +44,11 @@ final class EntryBatch implements Closeable {
   }
 
   /** Writes the whole reply to a {@link HistoryRequest}. */
-  static void writeReply(List<Entry> entries, DataOutputStream output) throws IOException {
+  static void writeReply(List<Entry> entries, HistoryStart start, DataOutputStream output) throws IOException {
     Entry first = entries.getFirst();
-    writeHeader(first.previous(), entries.getLast().position(), first.formatVersion(), output);
+    ArchivePosition previous =
+ start.isOrigin() ? new ArchivePosition(0, first.previous().lastIndex()) : first.previous();
+ writeHeader(previous, entries.getLast().position(), first.formatVersion(), output);
     for (Entry entry : entries) {
       FileCopy.writeEntry(output, entry);
     }
@@ -86,7 +88,7 @@ final class EntryBatch implements Closeable {
    * Adds the entries to {@code target}. Their blocks are decompressed, until that has taken {@code
    * maxDecompressedBytes}. Blocks.
    */
-  void readEntries(List<HistoryEntry> target, ByteBufAllocator allocator, long maxDecompressedBytes)
+  public void readEntries(List<HistoryEntry> target, ByteBufAllocator allocator, long maxDecompressedBytes)
       throws IOException {
     for (ArchivePosition position = start; end.isAfter(position); ) {
       Entry entry = FileCopy.readEntry(input, position, formatVersion);

@@ -1,5 +1,7 @@
 package org.baton.core.member.history;
 
+import org.baton.core.storage.record.ArchivedSlot;
+import org.baton.core.slot.SlotEvent;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -65,13 +67,32 @@ final class HistoryExporter implements HistoryStore {
       throws IOException {
     for (Archive archive :
         new ArchiveCatalog(disk).listWithHistory(request.generation()).reversed()) {
-      if (request.start().skips(archive.getStart())) {
+      if (request.start().skips(archive.getStart())
+          || (request.start().isOrigin() && hasFirstCallback(archive))) {
         List<ArchiveReader.Entry> entries = readEntries(archive, request);
         if (!entries.isEmpty()) {
-          EntryBatch.writeReply(entries, output);
+          EntryBatch.writeReply(entries, request.start(), output);
           return true;
         }
       }
+    }
+    return false;
+  }
+
+  /**
+   * No archive has a generation's first slots. They make no callback, so one that has the
+   * announcement of the restart can stand for the whole generation.
+   */
+  private static boolean hasFirstCallback(Archive archive) throws IOException {
+    try (ArchiveReader reader = archive.readAfterSlot(archive.getStart().slotIndex())) {
+      for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
+        ArchivedSlot slot = ArchivedSlot.decode(entry);
+        if (!slot.eventsBefore().isEmpty() || !slot.runs().isEmpty() || !slot.eventsAfter().isEmpty()) {
+          return slot.eventsBefore().stream().anyMatch(SlotEvent.RestartEvent.class::isInstance);
+        }
+      }
+    } catch (CorruptFileException _) {
+      // Another archive may have an intact copy.
     }
     return false;
   }
@@ -80,10 +101,11 @@ final class HistoryExporter implements HistoryStore {
       throws IOException {
     List<ArchiveReader.Entry> entries = new ArrayList<>();
     HistoryStart start = request.start();
+    long firstSlot = start.isOrigin() ? archive.getStart().slotIndex() : 0;
     try (ArchiveReader reader =
         start.minIndex() > 0
             ? archive.readFromIndex(start.minIndex())
-            : archive.readAfterSlot(start.afterSlot())) {
+            : archive.readAfterSlot(Math.max(start.afterSlot(), firstSlot))) {
       for (ArchiveReader.Bookmark bookmark : bookmarks.reversed()) {
         reader.skipTo(bookmark);
       }

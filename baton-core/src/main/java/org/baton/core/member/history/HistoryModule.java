@@ -41,6 +41,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final OwnNode node;
 
   private final MemoryHistory memoryHistory;
+  private final HistoryFeed feed;
   private final FileTransfer<HistoryRequest> transfer;
 
   private final HistoryClient backfillClient;
@@ -64,11 +65,13 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
       Executor protocolExecutor,
       CatchUpPort backlog,
       MemoryHistory memoryHistory,
+      HistoryFeed feed,
       Optional<HistoryRetention> retention,
       Consumer<Termination> terminator) {
     this.local = local;
 
     this.memoryHistory = memoryHistory;
+    this.feed = feed;
     clock = context.require(Clock.SERVICE);
     node = context.require(OwnNode.SERVICE);
     transfer =
@@ -109,6 +112,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             terminator);
     keeperBackfill = new KeeperBackfill(context, memoryHistory, createReader(), worker);
     diskParts = retention.map(it -> createDiskParts(context, protocolExecutor, it));
+    diskParts.ifPresent(it -> feed.setDiskStore(it.exporter()));
     backlog.limitMemory(
         this::getMaxBacklogBytes, () -> protocolExecutor.execute(fetcher::fetchNextBatch));
     context.subscribe(OwnNode.SERVICE, this);
@@ -148,6 +152,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     readers.forEach(HistoryReader::discardBatches);
     transfer.close();
     memoryHistory.close();
+    feed.close();
   }
 
   @Override
