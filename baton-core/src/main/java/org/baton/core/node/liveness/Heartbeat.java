@@ -3,6 +3,7 @@ package org.baton.core.node.liveness;
 import java.util.List;
 import java.util.Optional;
 import org.baton.core.timing.TimingConfig;
+import org.baton.spi.codec.Since;
 
 /**
  * A probe, or the reply to one. Times are those of each node's platform clock.
@@ -13,6 +14,7 @@ import org.baton.core.timing.TimingConfig;
  * @param roundTripNanos see {@link TimingConfig#roundTripNanos}
  * @param members the running members of the sender
  * @param followsPause the sender has just resumed or taken over, which explains a late answer
+ * @param epochMicros the sender's wall clock, or 0 from a release without group time
  */
 record Heartbeat(
     boolean isProbe,
@@ -23,7 +25,8 @@ record Heartbeat(
     long majorityAgeNanos,
     long roundTripNanos,
     List<RunningMember> members,
-    boolean followsPause) {
+    boolean followsPause,
+    @Since(2) long epochMicros) {
   /** {@code silenceMillis} is the time since the member last ran, rounded up. */
   record RunningMember(long id, int silenceMillis) {}
 
