@@ -127,7 +127,8 @@ public final class Baton {
 
     Member join(MemberConfig config, Application application);
 
-    Subscription subscribe(SubscriberConfig config, SubscriptionStart start, Application application);
+    Subscription subscribe(
+        SubscriberConfig config, SubscriptionStart start, Application application);
 
     void warmUp(
         MemberConfig config, Supplier<Application> applications, Supplier<ByteBuffer> payloads)

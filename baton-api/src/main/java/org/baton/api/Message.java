@@ -8,6 +8,14 @@ public interface Message {
   long index();
 
   /**
+   * Returns a new object from which a subscriber or a checkpoint can resume. Store it with the
+   * state that includes this message and no later callback.
+   */
+  default MessagePosition position() {
+    return MessagePosition.NONE.withIndex(index());
+  }
+
+  /**
    * The group time at which the message was ordered, in microseconds since 1970 (UTC). It is equal
    * on every member and in every replay, and never less than that of an earlier message or tick. It
    * is 0 for a message that was ordered at feature level 1, before {@code baton upgrade finalize}.

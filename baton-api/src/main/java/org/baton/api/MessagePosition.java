@@ -20,6 +20,9 @@ public record MessagePosition(long groupId, long generation, long generationId, 
   private static final Pattern FORMAT =
       Pattern.compile("(\\p{XDigit}{1,16}):(\\d{1,18}):(\\p{XDigit}{1,16}):(\\d{1,18})");
 
+  /** Belongs to no history, like the positions of a memory-only group. */
+  public static final MessagePosition NONE = new MessagePosition(0, 0, 0, 0);
+
   public MessagePosition {
     if (generation < 0 || index < 0) {
       throw new IllegalArgumentException(

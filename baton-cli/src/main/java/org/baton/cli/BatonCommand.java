@@ -1,6 +1,5 @@
 package org.baton.cli;
 
-import org.baton.cli.operator.StandardOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -28,6 +27,7 @@ import org.baton.cli.operator.SendCommand;
 import org.baton.cli.operator.ShutdownCommand;
 import org.baton.cli.operator.SignJarsCommand;
 import org.baton.cli.operator.StackCommand;
+import org.baton.cli.operator.StandardOutput;
 import org.baton.cli.operator.StatusCommand;
 import org.baton.cli.operator.SwapCommand;
 import org.baton.cli.operator.TailCommand;
@@ -118,7 +118,9 @@ public final class BatonCommand {
     if (named.stream().anyMatch(AdminCommand.class::isAssignableFrom)) {
       AdminClient.preloadLibraries();
     }
-    return createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).setOut(new StandardOutput()).execute(arguments);
+    return createCommandLine(named.isEmpty() ? SUBCOMMANDS : named)
+        .setOut(new StandardOutput())
+        .execute(arguments);
   }
 
   /** The JVM has already replaced each byte that it could not decode with U+FFFD. */

@@ -72,10 +72,13 @@ abstract class AdminTestBase {
     return CommandResult.execute(command);
   }
 
+  MemberConfig.Builder configureStorage(MemberConfig.Builder builder, String name) {
+    return builder.memoryOnly();
+  }
+
   Member startMember(String name) throws Exception {
     MemberConfig config =
-        MemberConfig.builder(GROUP, "127.0.0.1:0")
-            .memoryOnly()
+        configureStorage(MemberConfig.builder(GROUP, "127.0.0.1:0"), name)
             .name(name)
             .seeds(members.stream().map(member -> member.getSelf().address()).toList())
             .credentials(Credentials.inDirectory(credentials, "member"))

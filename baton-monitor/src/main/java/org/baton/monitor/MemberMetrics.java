@@ -70,17 +70,23 @@ final class MemberMetrics {
 
   /** The entries of {@link MemberStatus#counters} that are not cumulative, with their help. */
   private static final Map<String, String> GAUGE_HELP =
-      Map.ofEntries(Map.entry("batch_interval_micros", "The least time between two slots, or 0 on a follower."),
-Map.entry("certificate_expiry_timestamp_seconds", "When the member's certificate expires."),
-Map.entry("executed_slot", "The last executed slot of the log."),
-Map.entry("history_memory_bytes", "The history that the member keeps for a memory-only group."),
-Map.entry("is_delegate", "1 if the member runs its node's protocol, and 0 on a follower."),
-Map.entry("open_connections", "The open connections to other members."),
-Map.entry("queued_bytes", "The bytes that wait for a socket."),
-Map.entry("retained_bytes", "The block bytes in memory."),
-Map.entry("subscribers", "The open connections of subscribers."),
-Map.entry("swap_approvals", "The members that have passed the current swap phase."),
-Map.entry("swap_phase", "0 without a swap, 1 while modules are loaded, 2 during their trial."));
+      Map.ofEntries(
+          Map.entry(
+              "batch_interval_micros", "The least time between two slots, or 0 on a follower."),
+          Map.entry(
+              "certificate_expiry_timestamp_seconds", "When the member's certificate expires."),
+          Map.entry("executed_slot", "The last executed slot of the log."),
+          Map.entry(
+              "history_memory_bytes", "The history that the member keeps for a memory-only group."),
+          Map.entry(
+              "is_delegate", "1 if the member runs its node's protocol, and 0 on a follower."),
+          Map.entry("open_connections", "The open connections to other members."),
+          Map.entry("queued_bytes", "The bytes that wait for a socket."),
+          Map.entry("retained_bytes", "The block bytes in memory."),
+          Map.entry("subscribers", "The open connections of subscribers."),
+          Map.entry("swap_approvals", "The members that have passed the current swap phase."),
+          Map.entry(
+              "swap_phase", "0 without a swap, 1 while modules are loaded, 2 during their trial."));
 
   private final List<MetricSnapshot> snapshots = new ArrayList<>();
   private final Labels groupLabels;

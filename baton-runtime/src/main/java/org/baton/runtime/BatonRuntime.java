@@ -1,15 +1,12 @@
 package org.baton.runtime;
 
-import org.baton.api.SubscriberConfig;
-import org.baton.api.SubscriptionStart;
-import org.baton.api.Subscription;
-import java.util.Objects;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.baton.api.Application;
@@ -19,6 +16,9 @@ import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
+import org.baton.api.SubscriberConfig;
+import org.baton.api.Subscription;
+import org.baton.api.SubscriptionStart;
 import org.baton.api.SwapRequest;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.member.join.StartMode;
@@ -120,7 +120,9 @@ public final class BatonRuntime implements Baton.Implementation {
       SubscriberConfig config, SubscriptionStart start, Application application) {
     checkNettyVersion();
     return new RuntimeSubscription(
-        config, Objects.requireNonNull(start, "start"), Objects.requireNonNull(application, "application"));
+        config,
+        Objects.requireNonNull(start, "start"),
+        Objects.requireNonNull(application, "application"));
   }
 
   @Override

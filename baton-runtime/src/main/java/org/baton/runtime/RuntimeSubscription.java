@@ -16,7 +16,9 @@ import org.baton.subscriber.SubscriberLink;
 import org.baton.transport.SubscriberLoop;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link SubscriberClient} with its two threads. The one of the callbacks keeps the JVM alive. */
+/**
+ * A {@link SubscriberClient} with its two threads. The one of the callbacks keeps the JVM alive.
+ */
 final class RuntimeSubscription implements Subscription {
   private static final Duration CALLBACK_TIMEOUT = Duration.ofSeconds(1);
 

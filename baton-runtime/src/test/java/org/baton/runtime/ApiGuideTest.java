@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
@@ -19,11 +20,15 @@ import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.Message;
 import org.baton.api.MessageId;
+import org.baton.api.MessagePosition;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Refusal;
 import org.baton.api.SendResult;
 import org.baton.api.Snapshot;
+import org.baton.api.SubscriberConfig;
+import org.baton.api.Subscription;
+import org.baton.api.SubscriptionStart;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.junit.jupiter.api.Test;
@@ -94,6 +99,23 @@ class ApiGuideTest {
       Credentials operator = Credentials.inDirectory(directory, "operator");
       SwapRecord swap = member.swap(operator.sign("orders", request)).get();
       assertThat(swap.state()).isEqualTo(SwapRecord.State.COMPLETED);
+
+      AtomicLong auditedSum = new AtomicLong();
+      AtomicReference<MessagePosition> resumePosition = new AtomicReference<>();
+      Credentials readOnly = Credentials.inDirectory(directory, "subscriber");
+      SubscriberConfig config = new SubscriberConfig("orders", "audit", seeds, readOnly);
+      Subscription subscription =
+          Baton.subscribe(
+              config,
+              SubscriptionStart.oldest(),
+              message -> {
+                auditedSum.addAndGet(message.payload().getLong());
+                resumePosition.set(message.position());
+              });
+      subscription.whenStarted().get();
+      waitUntil(() -> auditedSum.get() == 42);
+      subscription.close();
+      assertThat(resumePosition.get().index()).isEqualTo(2);
 
       member.leave().get();
       assertThat(joinerTotal.sum).hasValue(42);

@@ -301,7 +301,8 @@ public final class SubscriberClient implements Subscription {
     private List<HistoryEntry> readEntries(HistoryCursor.Range range, ByteBuf frame)
         throws IOException {
       List<HistoryEntry> entries = new ArrayList<>();
-      try (var batch = new EntryBatch(new ByteBufInputStream(frame.skipBytes(1)), range.getStart())) {
+      try (var batch =
+          new EntryBatch(new ByteBufInputStream(frame.skipBytes(1)), range.getStart())) {
         batch.readEntries(entries, environment.allocator(), 0);
         return entries;
       } catch (IOException | RuntimeException e) {

@@ -107,7 +107,12 @@ public final class SubscriberServer {
 
   private static Map<String, Long> createCounters(long count, long memoryBytes, long diskBytes) {
     return Map.of(
-        "subscribers", count, "subscriber_memory_bytes", memoryBytes, "subscriber_disk_bytes", diskBytes);
+        "subscribers",
+        count,
+        "subscriber_memory_bytes",
+        memoryBytes,
+        "subscriber_disk_bytes",
+        diskBytes);
   }
 
   @SuppressWarnings("ReferenceEquality") // The slots share one object until the state changes.
@@ -266,7 +271,8 @@ public final class SubscriberServer {
         }
       } else if (!isArchiving || !head.isCurrent()) {
         sendUnavailable(isArchiving ? "nothing becomes durable there" : "it does not archive");
-      } else if (range.cursor().equals(cursor) && scheduler.nanoTime() - fetchNanos < HEARTBEAT_NANOS) {
+      } else if (range.cursor().equals(cursor)
+          && scheduler.nanoTime() - fetchNanos < HEARTBEAT_NANOS) {
         awaitEntries(head);
       } else {
         sendReply(reply, List.of());
@@ -352,7 +358,9 @@ public final class SubscriberServer {
     private void sendReply(SubscriptionMessage reply, List<ByteBuf> batch) {
       isAnswered = true;
       // The first request of a subscriber that starts at the end has no index yet.
-      isServed = reply instanceof Entries && !HistoryCursor.LIVE.equals(requireNonNull(lastFetch).cursor());
+      isServed =
+          reply instanceof Entries
+              && !HistoryCursor.LIVE.equals(requireNonNull(lastFetch).cursor());
       if (closed || link == null) {
         batch.forEach(ByteBuf::release);
         return;

@@ -186,7 +186,8 @@ public final class AdminConnection implements AutoCloseable {
       throw new IllegalArgumentException(
           "message length " + message.length + " exceeds " + MAX_MESSAGE_BYTES);
     }
-    ByteBuf frame = FrameEncoder.wrapFrame(Unpooled.wrappedBuffer(message), peerCertificates.isEmpty());
+    ByteBuf frame =
+        FrameEncoder.wrapFrame(Unpooled.wrappedBuffer(message), peerCertificates.isEmpty());
     try {
       ChannelFuture written = channel.writeAndFlush(frame).await();
       if (!written.isSuccess()) {

@@ -1,7 +1,5 @@
 package org.baton.transport;
 
-import org.baton.transport.security.Role;
-import org.baton.subscriber.SubscriberLink;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -33,10 +31,12 @@ import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
 import org.baton.core.platform.Network.Receiver;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.subscriber.SubscriberLink;
 import org.baton.transport.Counters.Counter;
 import org.baton.transport.Handshake.Hello;
 import org.baton.transport.Handshake.Purpose;
 import org.baton.transport.security.ReloadingCredentials;
+import org.baton.transport.security.Role;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 

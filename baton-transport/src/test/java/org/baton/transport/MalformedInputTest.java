@@ -71,7 +71,9 @@ class MalformedInputTest {
       random.nextBytes(frames.getLast());
     }
     ByteBuf stream = Unpooled.buffer();
-    frames.forEach(frame -> stream.writeBytes(FrameEncoder.wrapFrame(Unpooled.wrappedBuffer(frame), hasChecksums)));
+    frames.forEach(
+        frame ->
+            stream.writeBytes(FrameEncoder.wrapFrame(Unpooled.wrappedBuffer(frame), hasChecksums)));
     var allocator = new UnpooledByteBufAllocator(true);
     var decoder = new FrameDecoder(Network.MAX_FRAME_BYTES);
     if (hasChecksums) {

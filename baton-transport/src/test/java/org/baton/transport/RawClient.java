@@ -30,7 +30,8 @@ record RawClient(Socket socket) implements AutoCloseable {
   /** Returns {@code frames} as a connection without TLS carries them. */
   static ByteBuf encodeFrames(List<byte[]> frames) {
     ByteBuf stream = Unpooled.buffer();
-    frames.forEach(frame -> stream.writeBytes(FrameEncoder.wrapFrame(Unpooled.wrappedBuffer(frame), true)));
+    frames.forEach(
+        frame -> stream.writeBytes(FrameEncoder.wrapFrame(Unpooled.wrappedBuffer(frame), true)));
     return stream;
   }
 

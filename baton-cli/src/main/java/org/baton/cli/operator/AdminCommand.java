@@ -1,12 +1,12 @@
 package org.baton.cli.operator;
 
-import org.baton.api.SubscriberConfig;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
+import org.baton.api.SubscriberConfig;
 import org.baton.api.SwapRequest;
 import org.baton.core.text.PlainText;
 import org.baton.runtime.admin.AdminClient;

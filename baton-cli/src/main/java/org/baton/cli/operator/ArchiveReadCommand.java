@@ -1,6 +1,5 @@
 package org.baton.cli.operator;
 
-import java.util.function.BiConsumer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import org.baton.api.Message;
 import org.baton.core.storage.record.ArchivedMessages;
 import org.baton.core.storage.segment.CorruptFileException;
@@ -151,7 +151,8 @@ final class ArchiveReadCommand implements Callable<Integer> {
   }
 
   /** Returns false if it has reported missing messages. */
-  private boolean printRange(ArchivedMessages messages, long lastIndex, MessagePrinter printer) throws IOException {
+  private boolean printRange(ArchivedMessages messages, long lastIndex, MessagePrinter printer)
+      throws IOException {
     for (boolean isComplete = true; ; isComplete = false) {
       try {
         printUpToGap(messages, lastIndex, printer);

@@ -62,7 +62,8 @@ public final class CredentialsCommand {
     @Override
     public void run() {
       CredentialGenerator.generateAll(directory, group, Duration.ofDays(validityDays));
-      printFiles("ca", Role.MEMBER.toString(), Role.OPERATOR.toString(), Role.SUBSCRIBER.toString());
+      printFiles(
+          "ca", Role.MEMBER.toString(), Role.OPERATOR.toString(), Role.SUBSCRIBER.toString());
     }
   }
 

@@ -41,7 +41,7 @@ final class MessagePrinter {
   private final Map<Object, byte[]> cachedTexts = new HashMap<>();
 
   private ByteBuffer output = ByteBuffer.allocate(2 * FLUSH_BYTES);
-  private MessagePosition history = new MessagePosition(0, 0, 0, 0);
+  private MessagePosition history = MessagePosition.NONE;
   private String positionPrefix = "";
   private long firstBufferedIndex;
 
@@ -70,8 +70,7 @@ final class MessagePrinter {
     if (console.isJson()) {
       addJson(message, payload, unconfirmed);
     } else {
-      addAscii(
-          (unconfirmed ? "unconfirmed " : "") + message.index() + " ");
+      addAscii((unconfirmed ? "unconfirmed " : "") + message.index() + " ");
       addCachedText(message.sender());
       addAscii(" " + message.sequence() + " ");
       addEscapedText(payload);

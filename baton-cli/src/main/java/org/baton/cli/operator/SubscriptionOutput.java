@@ -56,7 +56,8 @@ final class SubscriptionOutput {
       try {
         subscription.whenStarted().get(START_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
       } catch (TimeoutException _) {
-        console.printError("no member serves the subscriber: " + subscription.getStatus().problem());
+        console.printError(
+            "no member serves the subscriber: " + subscription.getStatus().problem());
         return AdminCommand.EXIT_UNREACHABLE;
       }
       hasStarted = true;

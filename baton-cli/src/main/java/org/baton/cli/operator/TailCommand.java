@@ -1,13 +1,13 @@
 package org.baton.cli.operator;
 
-import org.jspecify.annotations.Nullable;
-import org.baton.api.SubscriptionStart;
 import java.io.IOException;
 import java.util.concurrent.CancellationException;
+import org.baton.api.SubscriptionStart;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.AdminClient.UnavailableException;
 import org.baton.runtime.admin.MemberReport;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -98,7 +98,10 @@ public final class TailCommand extends AdminCommand {
     batch.replayTo(
         message -> {
           if (remainingCount > 0) {
-            printer.printMessage(message, /* unconfirmed= */ false); remainingCount--; } });
- printer.flush();
+            printer.printMessage(message, /* unconfirmed= */ false);
+            remainingCount--;
+          }
+        });
+    printer.flush();
   }
 }

@@ -113,7 +113,8 @@ record MemberModules(
                     local,
                     protocolExecutor,
                     deliveryQueue.getBacklog(),
-                    output.getMemoryHistory(), output.getHistoryFeed(),
+                    output.getMemoryHistory(),
+                    output.getHistoryFeed(),
                     retention,
                     terminator));
 

@@ -1,6 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.member.history.HistoryFeed;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.delivery.DurableOutput;
 import org.baton.core.member.delivery.StatusPublisher;
 import org.baton.core.member.delivery.StreamConsumer;
+import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.lifecycle.PendingCalls;
@@ -61,7 +61,12 @@ final class StackDriver implements Network.Receiver {
         new MemoryHistory(local, () -> getModules().node().getDelegation().isDelegate());
     this.output =
         new DurableOutput(
-            local.platform()::nanoTime, sendQueue, deliveryQueue, status, memoryHistory, new HistoryFeed(local));
+            local.platform()::nanoTime,
+            sendQueue,
+            deliveryQueue,
+            status,
+            memoryHistory,
+            new HistoryFeed(local));
     var port =
         new MemberPort(this::createReport, sendQueue, deliveryQueue, () -> getModules().library());
     this.modules = MemberModules.install(local, deliveryQueue, output, status, port, lifecycle);

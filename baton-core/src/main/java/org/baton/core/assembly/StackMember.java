@@ -1,6 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.member.history.HistoryFeed;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +32,7 @@ import org.baton.core.latency.Stage;
 import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.MessageTap;
+import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.send.PipelinedSender;

@@ -3,6 +3,7 @@ package org.baton.core.slot;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.baton.api.Application;
+import org.baton.api.MessagePosition;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.block.BlockReader;
@@ -193,14 +194,18 @@ public final class ExecutedSlot {
     return 0;
   }
 
-  /** Runs the callbacks. Called at most once, on the delivery thread. */
-  public void deliverTo(Application application, BlockReader reader) {
+  /**
+   * Runs the callbacks. Called at most once, on the delivery thread.
+   *
+   * @param origin any position in this slot's generation
+   */
+  public void deliverTo(Application application, MessagePosition origin, BlockReader reader) {
     eventsBefore.forEach(event -> event.deliverTo(application));
     if (packedRuns == null) {
-      deliverRuns(getRuns(), firstIndex, lastIndex, timeMicros, application, reader);
+      deliverRuns(getRuns(), firstIndex, lastIndex, timeMicros, origin, application, reader);
     } else {
       packedRuns.deliverTo(
-          new MessageCursor(firstIndex, lastIndex, timeMicros, application, reader));
+          new MessageCursor(firstIndex, lastIndex, timeMicros, origin, application, reader));
     }
     eventsAfter.forEach(event -> event.deliverTo(application));
   }
@@ -210,9 +215,10 @@ public final class ExecutedSlot {
       long firstIndex,
       long lastIndex,
       long timeMicros,
+      MessagePosition origin,
       Application application,
       BlockReader reader) {
-    var cursor = new MessageCursor(firstIndex, lastIndex, timeMicros, application, reader);
+    var cursor = new MessageCursor(firstIndex, lastIndex, timeMicros, origin, application, reader);
     for (DeliveredRun run : runs) {
       ByteBuffer messages = reader.readRun(run.block(), run.runIndex());
       int messageCount = run.block().getMessageCount(run.runIndex());

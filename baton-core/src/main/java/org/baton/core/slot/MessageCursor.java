@@ -3,6 +3,7 @@ package org.baton.core.slot;
 import java.nio.ByteBuffer;
 import org.baton.api.Application;
 import org.baton.api.Message;
+import org.baton.api.MessagePosition;
 import org.baton.api.Peer;
 import org.baton.core.block.BlockReader;
 import org.baton.core.block.SealedRun;
@@ -14,6 +15,7 @@ final class MessageCursor implements Message {
 
   private final long lastIndex;
   private final long timeMicros;
+  private final MessagePosition origin;
   private final Application application;
   private final BlockReader reader;
   private long index;
@@ -25,10 +27,12 @@ final class MessageCursor implements Message {
       long firstIndex,
       long lastIndex,
       long timeMicros,
+      MessagePosition origin,
       Application application,
       BlockReader reader) {
     this.lastIndex = lastIndex;
     this.timeMicros = timeMicros;
+    this.origin = origin;
     this.application = application;
     this.reader = reader;
     index = firstIndex;
@@ -54,6 +58,11 @@ final class MessageCursor implements Message {
   @Override
   public long index() {
     return index;
+  }
+
+  @Override
+  public MessagePosition position() {
+    return origin.withIndex(index);
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.baton.api.MemberConfig;
+import org.baton.api.MessagePosition;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 
@@ -42,6 +43,11 @@ public record Durability(
 
   public Generation identifyGeneration() {
     return record.lineage().getGeneration(getGeneration());
+  }
+
+  /** Returns the position with index 0 in the current generation. */
+  public MessagePosition getOrigin() {
+    return identifyGeneration().createPosition(record.groupId(), 0);
   }
 
   public long getRevision() {

@@ -1,6 +1,7 @@
 package org.baton.core.state;
 
 import org.baton.api.MessagePosition;
+
 /**
  * Identifies one sequence of slots. The number alone does not: every group starts with 1, and a
  * group that returns to a backup uses its later numbers again.

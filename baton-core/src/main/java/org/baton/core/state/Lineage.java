@@ -1,11 +1,11 @@
 package org.baton.core.state;
 
-import org.baton.spi.codec.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.baton.spi.codec.Since;
 
 /**
  * A generation and the earlier ones whose history it continues.
@@ -29,7 +29,8 @@ public record Lineage(
     List<Long> legacyMemberIds,
     Map<Long, Long> forcedIndexes,
     @Since(2) Map<Long, Long> endSlots) {
-  public static final Lineage UNRECORDED = new Lineage(List.of(), 0, Map.of(), List.of(), Map.of(), Map.of());
+  public static final Lineage UNRECORDED =
+      new Lineage(List.of(), 0, Map.of(), List.of(), Map.of(), Map.of());
 
   private static final int MAX_GENERATION_COUNT = 32;
 
@@ -38,7 +39,8 @@ public record Lineage(
 
   /** Returns the lineage of a new group. */
   public static Lineage createFirst(long founderId) {
-    return new Lineage(List.of(new Generation(1, founderId)), 0, Map.of(), List.of(), Map.of(), Map.of());
+    return new Lineage(
+        List.of(new Generation(1, founderId)), 0, Map.of(), List.of(), Map.of(), Map.of());
   }
 
   /** Returns the lineage of {@code child}, which has restored the history of {@code parent}. */
@@ -55,7 +57,7 @@ public record Lineage(
         new TreeMap<>(new TreeMap<>(recoveredIndexes).subMap(oldest.number(), parent.number())),
         oldest.hasFounder() ? List.of() : legacyMemberIds,
         new TreeMap<>(new TreeMap<>(forcedIndexes).subMap(oldest.number(), parent.number())),
- new TreeMap<>(new TreeMap<>(endSlots).subMap(oldest.number(), parent.number())));
+        new TreeMap<>(new TreeMap<>(endSlots).subMap(oldest.number(), parent.number())));
   }
 
   /** Records that the history continues after {@code recoveredIndex} of {@code parent}. */
@@ -63,19 +65,24 @@ public record Lineage(
     Map<Long, Long> indexes = new TreeMap<>(forced ? forcedIndexes : recoveredIndexes);
     indexes.put(parent.number(), recoveredIndex);
     return forced
-        ? new Lineage(generations, lastForcedNumber, recoveredIndexes, legacyMemberIds, indexes, endSlots)
-        : new Lineage(generations, lastForcedNumber, indexes, legacyMemberIds, forcedIndexes, endSlots); }
+        ? new Lineage(
+            generations, lastForcedNumber, recoveredIndexes, legacyMemberIds, indexes, endSlots)
+        : new Lineage(
+            generations, lastForcedNumber, indexes, legacyMemberIds, forcedIndexes, endSlots);
+  }
 
   public Lineage withEndSlot(Generation parent, long endSlot) {
     Map<Long, Long> slots = new TreeMap<>(endSlots);
     slots.put(parent.number(), endSlot);
-    return new Lineage(generations, lastForcedNumber, recoveredIndexes, legacyMemberIds, forcedIndexes, slots);
+    return new Lineage(
+        generations, lastForcedNumber, recoveredIndexes, legacyMemberIds, forcedIndexes, slots);
   }
 
   /** {@code memberIds} must include every voter since the founding. */
   public Lineage withLegacyMemberIds(List<Long> memberIds) {
     return legacyMemberIds.isEmpty() && hasLegacyGenerations()
-        ? new Lineage(generations, lastForcedNumber, recoveredIndexes, memberIds, forcedIndexes, endSlots)
+        ? new Lineage(
+            generations, lastForcedNumber, recoveredIndexes, memberIds, forcedIndexes, endSlots)
         : this;
   }
 

@@ -1,6 +1,5 @@
 package org.baton.runtime.schema;
 
-import org.baton.subscriber.SubscriberClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
@@ -20,6 +19,7 @@ import org.baton.protocols.Rosters;
 import org.baton.runtime.BatonRuntime;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.service.BlockId;
+import org.baton.subscriber.SubscriberClient;
 import org.baton.testing.RecordedLevels;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -38,7 +38,12 @@ class SchemaTest {
   @BeforeAll
   static void findUses() throws Exception {
     for (Class<?> anchor :
-        List.of(ModuleFactory.class, Rosters.class, Block.class, SubscriberClient.class, BatonRuntime.class)) {
+        List.of(
+            ModuleFactory.class,
+            Rosters.class,
+            Block.class,
+            SubscriberClient.class,
+            BatonRuntime.class)) {
       USES.addAll(CodecUse.findUses(anchor));
     }
   }

@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
+import org.baton.api.MessagePosition;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.api.Roles;
@@ -75,6 +76,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   private volatile boolean running;
   private volatile ActivityListener activityListener = ActivityListener.NONE;
 
+  private volatile MessagePosition origin = MessagePosition.NONE;
   private volatile boolean restored;
   private volatile boolean stopped;
   private boolean isLeaveRequested;
@@ -148,6 +150,11 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   public long getConsumedIndex() {
     return consumedIndex.getOpaque();
+  }
+
+  @Override
+  public void setOrigin(MessagePosition value) {
+    origin = value;
   }
 
   @Override
@@ -354,7 +361,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   }
 
   private void consumeSlot(ExecutedSlot slot) {
-    slot.deliverTo(filter, reader);
+    slot.deliverTo(filter, origin, reader);
     backlog.setPosition(new SnapshotPosition(slot.getSlotIndex(), slot.getLastIndex()));
   }
 

@@ -1,12 +1,12 @@
 package org.baton.core.member.delivery;
 
-import org.baton.core.member.history.HistoryFeed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 import org.baton.api.ArchiveMember;
 import org.baton.core.member.diagnostics.MessageTap;
+import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.service.DurabilityGate;

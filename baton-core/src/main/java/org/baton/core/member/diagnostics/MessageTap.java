@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.baton.api.Application;
+import org.baton.api.MessagePosition;
 import org.baton.core.block.Block;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.slot.ExecutedSlot.DeliveredRun;
@@ -35,7 +36,7 @@ public final class MessageTap implements AutoCloseable {
     public void replayTo(Application application) {
       if (!isSkipped()) {
         ArchivedSlot.decode(slot, blocks.stream().map(ByteBuffer::wrap).toList())
-            .replayTo(application, previousIndex);
+            .replayTo(application, MessagePosition.NONE.withIndex(previousIndex));
       }
     }
   }

@@ -44,11 +44,12 @@ public final class EntryBatch implements Closeable {
   }
 
   /** Writes the whole reply to a {@link HistoryRequest}. */
-  static void writeReply(List<Entry> entries, HistoryStart start, DataOutputStream output) throws IOException {
+  static void writeReply(List<Entry> entries, HistoryStart start, DataOutputStream output)
+      throws IOException {
     Entry first = entries.getFirst();
     ArchivePosition previous =
- start.isOrigin() ? new ArchivePosition(0, first.previous().lastIndex()) : first.previous();
- writeHeader(previous, entries.getLast().position(), first.formatVersion(), output);
+        start.isOrigin() ? new ArchivePosition(0, first.previous().lastIndex()) : first.previous();
+    writeHeader(previous, entries.getLast().position(), first.formatVersion(), output);
     for (Entry entry : entries) {
       FileCopy.writeEntry(output, entry);
     }
@@ -88,7 +89,8 @@ public final class EntryBatch implements Closeable {
    * Adds the entries to {@code target}. Their blocks are decompressed, until that has taken {@code
    * maxDecompressedBytes}. Blocks.
    */
-  public void readEntries(List<HistoryEntry> target, ByteBufAllocator allocator, long maxDecompressedBytes)
+  public void readEntries(
+      List<HistoryEntry> target, ByteBufAllocator allocator, long maxDecompressedBytes)
       throws IOException {
     for (ArchivePosition position = start; end.isAfter(position); ) {
       Entry entry = FileCopy.readEntry(input, position, formatVersion);

@@ -1,17 +1,15 @@
 package org.baton.core.member.history;
 
-import org.baton.core.slot.SlotEvent;
-import org.baton.api.Message;
-import java.util.function.Consumer;
 import java.util.List;
-import org.baton.api.Application;
+import java.util.function.Consumer;
+import org.baton.api.Message;
 import org.baton.api.MessagePosition;
 import org.baton.api.SubscriptionException;
 import org.baton.api.SubscriptionException.Reason;
+import org.baton.core.slot.SlotEvent;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Generation;
 import org.baton.core.state.Lineage;
-import org.baton.core.storage.record.ArchivedSlot;
 
 /**
  * How far a subscriber, or an application with a checkpoint, has read the group's history.
@@ -21,9 +19,8 @@ import org.baton.core.storage.record.ArchivedSlot;
  * @param slotIndex the last slot that it has of that generation, if it is {@link Kind#AFTER_SLOT}
  */
 public record HistoryCursor(Kind kind, MessagePosition position, long slotIndex) {
-  private static final MessagePosition UNBOUND = new MessagePosition(0, 0, 0, 0);
 
-  public static final HistoryCursor LIVE = new HistoryCursor(Kind.LIVE, UNBOUND, 0);
+  public static final HistoryCursor LIVE = new HistoryCursor(Kind.LIVE, MessagePosition.NONE, 0);
 
   /** What the reader's next callback is. */
   public enum Kind {
@@ -62,19 +59,21 @@ public record HistoryCursor(Kind kind, MessagePosition position, long slotIndex)
         entry.slot().eventsBefore().forEach(eventConsumer);
       }
       long omittedIndex = cursor.position.index();
-      entry.slot().replayMessages(
-          message -> {
-            if (message.index() > omittedIndex) {
-              messageConsumer.accept(message);
-            }
-          },
-          advanceTo(entry.previous()).position);
+      entry
+          .slot()
+          .replayMessages(
+              message -> {
+                if (message.index() > omittedIndex) {
+                  messageConsumer.accept(message);
+                }
+              },
+              advanceTo(entry.previous()).position);
       entry.slot().eventsAfter().forEach(eventConsumer);
     }
   }
 
   public static HistoryCursor atIndex(long index) {
-    return new HistoryCursor(Kind.NEXT_MESSAGE, UNBOUND.withIndex(index - 1), 0);
+    return new HistoryCursor(Kind.NEXT_MESSAGE, MessagePosition.NONE.withIndex(index - 1), 0);
   }
 
   public static HistoryCursor after(MessagePosition position) {

@@ -1,7 +1,5 @@
 package org.baton.core.member.history;
 
-import org.baton.core.storage.record.ArchivedSlot;
-import org.baton.core.slot.SlotEvent;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,8 +17,10 @@ import org.baton.core.block.CompressionPolicy;
 import org.baton.core.member.transfer.MonitoredExport;
 import org.baton.core.platform.Disk;
 import org.baton.core.platform.ProgressDisk;
+import org.baton.core.slot.SlotEvent;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.storage.record.ArchiveCatalog;
+import org.baton.core.storage.record.ArchivedSlot;
 import org.baton.core.storage.segment.Archive;
 import org.baton.core.storage.segment.ArchiveReader;
 import org.baton.core.storage.segment.CorruptFileException;
@@ -87,7 +87,9 @@ final class HistoryExporter implements HistoryStore {
     try (ArchiveReader reader = archive.readAfterSlot(archive.getStart().slotIndex())) {
       for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
         ArchivedSlot slot = ArchivedSlot.decode(entry);
-        if (!slot.eventsBefore().isEmpty() || !slot.runs().isEmpty() || !slot.eventsAfter().isEmpty()) {
+        if (!slot.eventsBefore().isEmpty()
+            || !slot.runs().isEmpty()
+            || !slot.eventsAfter().isEmpty()) {
           return slot.eventsBefore().stream().anyMatch(SlotEvent.RestartEvent.class::isInstance);
         }
       }

@@ -117,7 +117,8 @@ public final class HistoryFeed {
   }
 
   /**
-   * Returns the parts of an {@link EntryBatch}, or none if its first entry is not in memory. The caller releases them.
+   * Returns the parts of an {@link EntryBatch}, or none if its first entry is not in memory. The
+   * caller releases them.
    */
   public List<ByteBuf> retainRecentEntries(HistoryCursor.Range range, int maxBytes)
       throws IOException {
@@ -155,7 +156,9 @@ public final class HistoryFeed {
       var generation = ArchiveCatalog.getGeneration(archive);
       long endIndex = lineage.findEndIndex(generation).orElse(Long.MAX_VALUE);
       for (ArchivePosition start : archive.listSegments()) {
-        if (lineage.contains(generation) && start.lastIndex() >= index && start.lastIndex() < endIndex) {
+        if (lineage.contains(generation)
+            && start.lastIndex() >= index
+            && start.lastIndex() < endIndex) {
           firstIndex = Math.min(firstIndex, start.lastIndex() + 1);
         }
       }

@@ -2,17 +2,13 @@ package org.baton.core.member.history;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.buffer.ByteBuf;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,7 +46,7 @@ public final class MemoryHistory implements HistoryStore {
   private final KeptEntries entries = new KeptEntries();
   private @Nullable GroupState state;
   private boolean isKeeper;
-  
+
   private long consumedSlot;
   private long lastArchivedSlot;
 
@@ -119,7 +115,9 @@ public final class MemoryHistory implements HistoryStore {
   /** Every member of the group has consumed the slots up to {@code lastSlot}. */
   public synchronized void releaseEntries(long lastSlot) {
     consumedSlot = Math.max(consumedSlot, lastSlot);
-    if (local.platform().nanoTime() - holdEndNanos >= 0) { entries.removeEntries(consumedSlot); }
+    if (local.platform().nanoTime() - holdEndNanos >= 0) {
+      entries.removeEntries(consumedSlot);
+    }
   }
 
   private void holdEntries(long durationNanos) {

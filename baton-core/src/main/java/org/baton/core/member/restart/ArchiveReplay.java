@@ -135,6 +135,12 @@ final class ArchiveReplay implements ReplayPort.Replay {
           lineage.withLegacyMemberIds(
               Stream.concat(fenced.listMemberIds().stream(), departedIds).distinct().toList());
     }
+    if (lastState.getLevel() >= 2) {
+      // The restart notice is withheld until the first view, which is a generation's first
+      // callback.
+      boolean isEmpty = withheldSwaps.awaitsFirstView() || lastState.isProvisional();
+      lineage = lineage.withEndSlot(parent, isEmpty ? 0 : history.getEnd().slotIndex());
+    }
     return lineage.withRecoveredIndex(parent, restart.recoveredIndex(), restart.forced());
   }
 
@@ -159,7 +165,8 @@ final class ArchiveReplay implements ReplayPort.Replay {
     GroupState after = slot.state().orElse(before);
     checkLevel(after);
     observer.onReplay(previousIndex + slot.countMessages(), after, slot.eventsBefore());
-    slot.replayTo(application, previousIndex);
+    long groupId = before.durability().orElseThrow().record().groupId();
+    slot.replayTo(application, history.getGeneration().createPosition(groupId, previousIndex));
     finishCallbacks();
     for (DeliveredRun run : slot.runs()) {
       long firstSequence = run.block().getFirstSequence(run.runIndex());

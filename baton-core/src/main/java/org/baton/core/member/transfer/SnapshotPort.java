@@ -3,11 +3,15 @@ package org.baton.core.member.transfer;
 import java.io.InputStream;
 import java.util.function.BiConsumer;
 import org.baton.api.Application;
+import org.baton.api.MessagePosition;
 
 /** The application, as state transfer sees it. No method blocks. */
 public interface SnapshotPort {
   /** Tells whether the application has its state. */
   boolean isRestored();
+
+  /** Names the generation of the next slots by any of its positions. */
+  default void setOrigin(MessagePosition origin) {}
 
   /** Tells whether the application reads its next slots from the archives. */
   boolean isFarBehind();

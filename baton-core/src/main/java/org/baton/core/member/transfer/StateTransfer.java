@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import org.baton.api.Peer;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.slot.EpochStart;
+import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
@@ -216,6 +217,7 @@ public final class StateTransfer implements ProtocolModule {
       boolean first = roster == null;
       roster = newRoster;
       isProvisional = state.isProvisional();
+      state.durability().map(Durability::getOrigin).ifPresent(application::setOrigin);
       if (first && !application.isRestored()) {
         startAttempt();
       } else if (attempt != null && !isWorthAwaiting(attempt, newRoster)) {

@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.baton.api.Message;
+import org.baton.api.MessagePosition;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.Generation;
 import org.baton.core.state.Lineage;
@@ -166,7 +167,14 @@ public final class ArchivedMessages {
       List<Archive> sources, long firstIndex, long lastIndex, BiConsumer<Message, Archive> consumer)
       throws IOException {
     long endIndex = Math.min(lastIndex, findRecoveredIndex().orElse(Long.MAX_VALUE));
-    RangeReader range = new RangeReader(firstIndex, endIndex, consumer);
+    RangeReader range =
+        new RangeReader(
+            record
+                .map(it -> generation.createPosition(it.groupId(), 0))
+                .orElse(MessagePosition.NONE),
+            firstIndex,
+            endIndex,
+            consumer);
     // Listed first, so that neither a new segment looks like a gap, nor a writer prolongs the read.
     long lastSegmentIndex = listFirstIndexes().last();
     Map<Archive, Long> endIndexes = new HashMap<>();
@@ -244,11 +252,17 @@ public final class ArchivedMessages {
 
   /** Passes each message of a range once, in order. */
   private static final class RangeReader {
+    private final MessagePosition origin;
     private final long lastIndex;
     private final BiConsumer<Message, Archive> consumer;
     private long nextIndex;
 
-    RangeReader(long firstIndex, long lastIndex, BiConsumer<Message, Archive> consumer) {
+    RangeReader(
+        MessagePosition origin,
+        long firstIndex,
+        long lastIndex,
+        BiConsumer<Message, Archive> consumer) {
+      this.origin = origin;
       this.nextIndex = firstIndex;
       this.lastIndex = lastIndex;
       this.consumer = consumer;
@@ -259,7 +273,9 @@ public final class ArchivedMessages {
       try (ArchiveReader reader = archive.readFromIndex(nextIndex)) {
         for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
           ArchivedSlot.decode(entry)
-              .replayTo(message -> passMessage(message, archive), entry.previous().lastIndex());
+              .replayMessages(
+                  message -> passMessage(message, archive),
+                  origin.withIndex(entry.previous().lastIndex()));
           if (nextIndex > lastIndex) {
             break;
           }

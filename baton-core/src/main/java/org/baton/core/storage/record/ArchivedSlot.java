@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.baton.api.Application;
+import org.baton.api.MessagePosition;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.block.BlockReader;
@@ -175,18 +176,19 @@ public record ArchivedSlot(
         state.isPresent());
   }
 
-  /** Repeats the callbacks. The first message has the index {@code previousIndex + 1}. */
-  public void replayTo(Application application, long previousIndex) {
+  /** Repeats the callbacks. The first message follows {@code previous}. */
+  public void replayTo(Application application, MessagePosition previous) {
     eventsBefore.forEach(event -> event.deliverTo(application));
+    replayMessages(application, previous);
+    eventsAfter.forEach(event -> event.deliverTo(application));
+  }
+
+  /** Like {@link #replayTo}, without the events. */
+  public void replayMessages(Application application, MessagePosition previous) {
+    long lastIndex = previous.index() + countMessages();
     try (BlockReader reader = new BlockReader()) {
       ExecutedSlot.deliverRuns(
-          runs,
-          previousIndex + 1,
-          previousIndex + countMessages(),
-          timeMicros,
-          application,
-          reader);
+          runs, previous.index() + 1, lastIndex, timeMicros, previous, application, reader);
     }
-    eventsAfter.forEach(event -> event.deliverTo(application));
   }
 }

@@ -14,6 +14,7 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.member.history.CatchUpPort;
+import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.transfer.SnapshotDelay;
@@ -164,7 +165,8 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
                 sends,
                 queue,
                 new StatusPublisher(),
-                new MemoryHistory(local, () -> false)),
+                new MemoryHistory(local, () -> false),
+                new HistoryFeed(local)),
             _ -> {},
             terminator,
             _ -> {});
