@@ -18,7 +18,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import org.baton.api.Baton;
+import org.baton.api.Credentials;
 import org.baton.api.Member;
+import org.baton.api.SubscriberConfig;
+import org.baton.api.Subscription;
+import org.baton.api.SubscriptionStart;
 import org.junit.jupiter.api.Test;
 
 class MonitorTest extends MonitorTestBase {
@@ -86,6 +91,35 @@ class MonitorTest extends MonitorTestBase {
       input.write(metrics);
     }
     assertSuccess(promtool);
+  }
+
+  @Test
+  void exposesTheLagOfEachSubscriber() throws Exception {
+    Member first = addMember("first", _ -> {});
+    Member second = addMember("second", _ -> {});
+    first.multicast(new byte[1]).get();
+    var release = new CompletableFuture<Void>();
+    var config =
+        new SubscriberConfig(
+            "orders",
+            "audit",
+            List.of(first.getSelf().address()),
+            Credentials.inDirectory(directory, "subscriber"));
+
+    try (Subscription subscription =
+        Baton.subscribe(config, SubscriptionStart.oldest(), _ -> release.join())) {
+      subscription.whenStarted().get();
+      await()
+          .untilAsserted(
+              () -> {
+                String source = subscription.getStatus().source().orElse("");
+                monitor.attach(source.equals(first.getSelf().address()) ? first : second);
+                assertThat(sendRequest("GET /metrics", "Host: localhost"))
+                    .contains(
+                        "baton_subscriber_lag_messages{group=\"orders\",subscriber=\"audit\"} 1");
+              });
+      release.complete(null);
+    }
   }
 
   /** Returns the start of the TYPE line of each metric in the manual's table. */
