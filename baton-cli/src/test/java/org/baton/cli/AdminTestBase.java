@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
@@ -77,8 +78,12 @@ abstract class AdminTestBase {
   }
 
   Member startMember(String name) throws Exception {
+    return startMember(name, builder -> builder);
+  }
+
+  Member startMember(String name, UnaryOperator<MemberConfig.Builder> settings) throws Exception {
     MemberConfig config =
-        configureStorage(MemberConfig.builder(GROUP, "127.0.0.1:0"), name)
+        configureStorage(settings.apply(MemberConfig.builder(GROUP, "127.0.0.1:0")), name)
             .name(name)
             .seeds(members.stream().map(member -> member.getSelf().address()).toList())
             .credentials(Credentials.inDirectory(credentials, "member"))

@@ -9,10 +9,8 @@ import org.baton.core.memory.MemberSlot;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Flow;
 import org.baton.core.service.Group;
-import org.baton.core.service.MemberReport;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.service.NodeStream;
-import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
@@ -38,7 +36,6 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
   private final Map<Class<?>, StreamRecord> lastingRecords = new LinkedHashMap<>();
   private final Archives archives;
   private final NodeMembers members;
-  private final PeerLiveness liveness;
   private final NodeLog log;
   private final StreamEncoder encoder;
   private final Timer statusTimer;
@@ -65,7 +62,6 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
     this.statusTimer = new Timer(context, () -> isStatusDue = true);
     this.tickTimer = new Timer(context, () -> isTickDue = true);
     this.members = context.require(NodeMembers.SERVICE);
-    this.liveness = context.require(PeerLiveness.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
     this.checkpointCount = local.counters().register("checkpoints");
@@ -129,9 +125,7 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
     }
     if (isStatusDue) {
       isStatusDue = false;
-      records.add(
-          new StreamRecord.Status(
-              throttled, archives.describeMembers(), listLaggardIds(), consumedSlot));
+      records.add(new StreamRecord.Status(throttled, archives.describeMembers(), consumedSlot));
     }
     records.addAll(closingRecords);
     closingRecords.clear();
@@ -161,13 +155,5 @@ public final class StreamPublisher implements ProtocolModule, NodeStream, Group.
     if (concernsAll) {
       log.wakeFollowersAfterCommit();
     }
-  }
-
-  private List<Long> listLaggardIds() {
-    return members.listReports().stream()
-        .filter(report -> report.restored() && report.hasDroppedSlots())
-        .map(MemberReport::memberId)
-        .filter(liveness::isMemberRunning)
-        .toList();
   }
 }
