@@ -73,15 +73,17 @@ abstract class AdminTestBase {
     return CommandResult.execute(command);
   }
 
+  MemberConfig.Builder configureStorage(MemberConfig.Builder builder, String name) {
+    return builder.memoryOnly();
+  }
+
   Member startMember(String name) throws Exception {
     return startMember(name, builder -> builder);
   }
 
   Member startMember(String name, UnaryOperator<MemberConfig.Builder> settings) throws Exception {
     MemberConfig config =
-        settings
-            .apply(MemberConfig.builder(GROUP, "127.0.0.1:0"))
-            .memoryOnly()
+        configureStorage(settings.apply(MemberConfig.builder(GROUP, "127.0.0.1:0")), name)
             .name(name)
             .seeds(members.stream().map(member -> member.getSelf().address()).toList())
             .credentials(Credentials.inDirectory(credentials, "member"))

@@ -33,6 +33,7 @@ import org.baton.core.latency.Stage;
 import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.MessageTap;
+import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.send.PipelinedSender;
@@ -155,6 +156,10 @@ public final class StackMember implements ManagedMember {
   /** Includes the departures that are not durable, which {@link #getStatus} omits. Thread-safe. */
   public List<Departure> listExecutedDepartures() {
     return driver.getStatusPublisher().listExecutedDepartures();
+  }
+
+  public HistoryFeed getHistoryFeed() {
+    return driver.getOutput().getHistoryFeed();
   }
 
   private void notifySendQueued() {

@@ -39,6 +39,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final OwnNode node;
 
   private final MemoryHistory memoryHistory;
+  private final HistoryFeed feed;
   private final FileTransfer<HistoryRequest> transfer;
 
   private final HistoryClient backfillClient;
@@ -58,11 +59,13 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
       Executor protocolExecutor,
       CatchUpPort backlog,
       MemoryHistory memoryHistory,
+      HistoryFeed feed,
       Optional<HistoryRetention> retention,
       Consumer<Termination> terminator) {
     this.local = local;
 
     this.memoryHistory = memoryHistory;
+    this.feed = feed;
     clock = context.require(Clock.SERVICE);
     node = context.require(OwnNode.SERVICE);
     transfer =
@@ -89,6 +92,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             context, local, backlog, this::createReader, worker, node::openCache, terminator);
     keeperBackfill = new KeeperBackfill(context, memoryHistory, createReader(), worker);
     diskParts = retention.map(it -> createDiskParts(context, protocolExecutor, it));
+    diskParts.ifPresent(it -> feed.setDiskStore(it.exporter()));
     backlog.limitMemory(
         this::getMaxBacklogBytes, () -> protocolExecutor.execute(fetcher::fetchNextBatch));
     context.subscribe(OwnNode.SERVICE, this);
@@ -129,6 +133,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     readers.forEach(HistoryReader::discardBatches);
     transfer.close();
     memoryHistory.close();
+    feed.close();
   }
 
   @Override
