@@ -1,8 +1,8 @@
 package org.baton.api;
 
-import java.util.Map;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -3,10 +3,9 @@ package org.baton.checker;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.HashSet;
-import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.baton.checker.history.HistoryEvent.NamedDelivery;
 import org.baton.checker.history.HistoryEvent.NamedSend;
 import org.baton.checker.history.HistoryEvent.NamedSend.Stage;
 import org.baton.checker.history.HistoryEvent.RetirementRequested;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the named messages of the final sequence against what their owners were told. {@link
@@ -166,10 +166,13 @@ final class NameCheck {
   /** A number that was passed over would count as sent from then on. */
   private void checkResults(Owner owner, boolean isSequenceComplete) {
     var deliveredNumbers = new HashSet<Long>();
-    owner.sends.stream().filter(it -> it.isDelivered).forEach(it -> deliveredNumbers.add(it.number));
+    owner.sends.stream()
+        .filter(it -> it.isDelivered)
+        .forEach(it -> deliveredNumbers.add(it.number));
     for (Send send : owner.sends) {
       boolean isConfirmed = send.stage == Stage.ACCEPTED || send.stage == Stage.REPEATED;
-      boolean hasNumber = send.number <= owner.opening.number() || deliveredNumbers.contains(send.number);
+      boolean hasNumber =
+          send.number <= owner.opening.number() || deliveredNumbers.contains(send.number);
       if (!(send.stage == Stage.ACCEPTED ? send.isDelivered : hasNumber)
           && (send.number < owner.lastNumber || (isConfirmed && isSequenceComplete))) {
         findings.addViolation(
@@ -186,7 +189,13 @@ final class NameCheck {
         && earlier.lastNumber > later.opening.number()
         && !mayFollowRetirement(later)) {
       findings.addViolation(
-          earlier, "reached", earlier.lastNumber, "but", later, "opened at", later.opening.number());
+          earlier,
+          "reached",
+          earlier.lastNumber,
+          "but",
+          later,
+          "opened at",
+          later.opening.number());
     }
   }
 

@@ -1,6 +1,5 @@
 package org.baton.runtime;
 
-import org.baton.api.NamedSender;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -21,6 +20,7 @@ import java.util.function.LongSupplier;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
+import org.baton.api.NamedSender;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.api.Resolution;

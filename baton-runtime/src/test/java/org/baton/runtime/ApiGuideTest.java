@@ -1,9 +1,5 @@
 package org.baton.runtime;
 
-import org.baton.api.NamedSendResult;
-import org.baton.api.NamedSender;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.runtime.LocalGroup.waitUntil;
 
@@ -14,7 +10,9 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.baton.api.Application;
@@ -27,6 +25,8 @@ import org.baton.api.MessageId;
 import org.baton.api.MessagePosition;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
+import org.baton.api.NamedSendResult;
+import org.baton.api.NamedSender;
 import org.baton.api.Refusal;
 import org.baton.api.SendResult;
 import org.baton.api.Snapshot;

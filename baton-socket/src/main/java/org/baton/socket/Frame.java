@@ -1,6 +1,5 @@
 package org.baton.socket;
 
-import org.baton.api.NamedSender;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.InputStream;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import org.baton.api.Member;
+import org.baton.api.NamedSender;
 import org.jspecify.annotations.Nullable;
 
 /** A received frame. Each getter consumes the next field of {@code body}. */
@@ -19,7 +19,8 @@ record Frame(FrameType type, ByteBuffer body) {
   static final int MAX_CLIENT_BODY_BYTES = Long.BYTES + Member.MAX_MESSAGE_BYTES;
 
   /** What a {@link FrameType#SEND_NAMED} may have beyond that. */
-  private static final int MAX_NAMED_BYTES = Long.BYTES + Integer.BYTES + NamedSender.MAX_NAME_BYTES;
+  private static final int MAX_NAMED_BYTES =
+      Long.BYTES + Integer.BYTES + NamedSender.MAX_NAME_BYTES;
 
   /** Returns null if {@code input} ends between two frames. */
   static @Nullable Frame readFrom(InputStream input, int maxBodyBytes) throws IOException {
@@ -32,7 +33,8 @@ record Frame(FrameType type, ByteBuffer body) {
       throw new ProtocolException("the stream ended inside a frame header");
     }
     long bodyBytes = Integer.toUnsignedLong(ByteBuffer.wrap(header).getInt());
-    long limit = maxBodyBytes + (header[Integer.BYTES] == FrameType.SEND_NAMED.code ? MAX_NAMED_BYTES : 0L);
+    long limit =
+        maxBodyBytes + (header[Integer.BYTES] == FrameType.SEND_NAMED.code ? MAX_NAMED_BYTES : 0L);
     if (bodyBytes > limit) {
       throw new ProtocolException(
           "body length " + bodyBytes + " exceeds the limit of " + limit + " bytes");

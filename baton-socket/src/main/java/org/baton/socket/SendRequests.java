@@ -1,10 +1,10 @@
 package org.baton.socket;
 
-import org.baton.api.NamedSender;
 import java.net.ProtocolException;
 import java.util.HashMap;
 import java.util.Map;
 import org.baton.api.NameException;
+import org.baton.api.NamedSender;
 import org.baton.api.Refusal;
 import org.baton.core.member.send.OwnedName;
 import org.baton.core.member.send.PipelinedSender;

@@ -1,9 +1,5 @@
 package org.baton.checker.history;
 
-import org.baton.checker.history.HistoryEvent.NamedDelivery;
-import org.baton.checker.history.HistoryEvent.NamedSend;
-import org.baton.checker.history.HistoryEvent.RetirementRequested;
-import org.baton.checker.history.HistoryEvent.NameOpened;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -23,9 +19,13 @@ import org.baton.checker.history.HistoryEvent.Finished;
 import org.baton.checker.history.HistoryEvent.Identified;
 import org.baton.checker.history.HistoryEvent.IndexSkipped;
 import org.baton.checker.history.HistoryEvent.LeaveRequested;
+import org.baton.checker.history.HistoryEvent.NameOpened;
+import org.baton.checker.history.HistoryEvent.NamedDelivery;
+import org.baton.checker.history.HistoryEvent.NamedSend;
 import org.baton.checker.history.HistoryEvent.Resolved;
 import org.baton.checker.history.HistoryEvent.Restarted;
 import org.baton.checker.history.HistoryEvent.Restored;
+import org.baton.checker.history.HistoryEvent.RetirementRequested;
 import org.baton.checker.history.HistoryEvent.RolesChanged;
 import org.baton.checker.history.HistoryEvent.SequenceSkipped;
 import org.baton.checker.history.HistoryEvent.SnapshotTaken;
@@ -139,7 +139,11 @@ final class EventCodec {
       case 31 -> new RetirementRequested(time, readString(in));
       case 32 ->
           new NamedSend(
-              time, in.getLong(), in.getLong(), in.getLong(), NamedSend.Stage.valueOf(readString(in)));
+              time,
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              NamedSend.Stage.valueOf(readString(in)));
       case 33 ->
           new NamedDelivery(
               time, in.getLong(), in.getLong(), readString(in), in.getLong(), in.getLong());

@@ -1,6 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.api.NamedSender;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.baton.api.Departure;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
+import org.baton.api.NamedSender;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.api.Resolution;

@@ -208,7 +208,12 @@ public final class Block {
         || runCount < 0
         || runCount > (view.limit() - HEADER_BYTES) / getRunHeaderBytes(tagged != 0)) {
       throw new MalformedMessageException(
-          peekId(bytes) + " has compression " + view.getInt(TAGGED_OFFSET) + " and " + runCount + " runs");
+          peekId(bytes)
+              + " has compression "
+              + view.getInt(TAGGED_OFFSET)
+              + " and "
+              + runCount
+              + " runs");
     }
     Block block = new Block(bytes, view);
     bytes.retain();

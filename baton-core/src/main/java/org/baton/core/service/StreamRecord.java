@@ -1,6 +1,5 @@
 package org.baton.core.service;
 
-import org.baton.core.slot.SenderNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import org.baton.api.Peer;
 import org.baton.core.latency.RunTrace;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.slot.SenderNames;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
@@ -53,7 +53,8 @@ public sealed interface StreamRecord {
       GroupState state,
       Map<Long, Long> senderSequences,
       Optional<EpochStart.RestartNotice> restartNotice,
-      long timeMicros, SenderNames names)
+      long timeMicros,
+      SenderNames names)
       implements Notice {}
 
   /** A majority has run so recently that members may take new sends for {@code validNanos}. */

@@ -36,7 +36,8 @@ public record EpochStart(
     long viewId,
     long viewIndex,
     Optional<RestartNotice> restartNotice,
-    @Since(2) long timeMicros, @Since(2) SenderNames names) {
+    @Since(2) long timeMicros,
+    @Since(2) SenderNames names) {
   /**
    * What the application learns just before the first view after a restart. A provisional
    * generation makes no callback, because the next restart may discard it.
@@ -75,7 +76,8 @@ public record EpochStart(
         viewId,
         viewIndex,
         Optional.empty(),
-        0, SenderNames.NONE);
+        0,
+        SenderNames.NONE);
   }
 
   public static EpochStart found(Peer founder, List<ModuleSpec> modules) {
@@ -92,7 +94,17 @@ public record EpochStart(
     long recoveredIndex = notice.map(it -> it.restart().recoveredIndex()).orElse(0L);
     Round round = Round.firstOf(state.getEpoch() - 1);
     return new EpochStart(
-        0, round, recoveredIndex, state, Map.of(), Map.of(), 0, recoveredIndex, notice, timeMicros, names);
+        0,
+        round,
+        recoveredIndex,
+        state,
+        Map.of(),
+        Map.of(),
+        0,
+        recoveredIndex,
+        notice,
+        timeMicros,
+        names);
   }
 
   public View getView() {

@@ -1,6 +1,5 @@
 package org.baton.core.slot;
 
-import org.baton.core.block.NamedRuns;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.baton.api.Application;
@@ -8,6 +7,7 @@ import org.baton.api.MessagePosition;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.block.BlockReader;
+import org.baton.core.block.NamedRuns;
 import org.baton.core.state.Command;
 import org.jspecify.annotations.Nullable;
 
@@ -252,7 +252,12 @@ public final class ExecutedSlot {
       ByteBuffer messages = reader.readRun(run.block(), run.runIndex());
       int messageCount = run.block().getMessageCount(run.runIndex());
       cursor.deliverRun(
-          run.sender(), run.getFirstSequence(), messageCount, run.isNamed(), messages, messages.position());
+          run.sender(),
+          run.getFirstSequence(),
+          messageCount,
+          run.isNamed(),
+          messages,
+          messages.position());
     }
   }
 }

@@ -1,14 +1,14 @@
 package org.baton.core.slot;
 
-import org.jspecify.annotations.Nullable;
-import org.baton.core.block.NamedRuns;
 import java.nio.ByteBuffer;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.MessagePosition;
 import org.baton.api.Peer;
 import org.baton.core.block.BlockReader;
+import org.baton.core.block.NamedRuns;
 import org.baton.core.block.SealedRun;
+import org.jspecify.annotations.Nullable;
 
 /** Presents each message in turn, without allocating. */
 final class MessageCursor implements Message {
@@ -49,7 +49,12 @@ final class MessageCursor implements Message {
 
   /** The run starts at {@code firstOffset} in the read-only buffer {@code messages}. */
   void deliverRun(
-      Peer runSender, long firstSequence, int messageCount, boolean isNamed, ByteBuffer messages, int firstOffset) {
+      Peer runSender,
+      long firstSequence,
+      int messageCount,
+      boolean isNamed,
+      ByteBuffer messages,
+      int firstOffset) {
     sender = runSender;
     sequence = firstSequence;
     number = 0;

@@ -1,6 +1,5 @@
 package org.baton.simulator.cluster;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.baton.api.NamedSendResult;
 import org.baton.api.Refusal;
 import org.baton.checker.history.RecordedSender;
 import org.baton.simulator.platform.SeededRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gateways that take a few names from each other. Each repeats some earlier numbers, sends until it

@@ -1,6 +1,5 @@
 package org.baton.core.member.delivery;
 
-import org.baton.core.slot.NameTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -13,6 +12,7 @@ import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.service.DurabilityGate;
 import org.baton.core.node.execution.AcceptanceMonitor;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.slot.NameTable;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;

@@ -1,6 +1,5 @@
 package org.baton.core.member.restart;
 
-import org.baton.core.slot.NameTable;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -23,6 +22,7 @@ import org.baton.core.platform.Disk;
 import org.baton.core.platform.Release;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot.DeliveredRun;
+import org.baton.core.slot.NameTable;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Durability;
 import org.baton.core.state.Generation;
@@ -178,7 +178,8 @@ final class ArchiveReplay implements ReplayPort.Replay {
     }
     lastState = after;
     timeMicros = slot.timeMicros();
-    names.applySlot(slot.toExecutedSlot(new ArchivePosition(0, previousIndex + slot.countMessages())));
+    names.applySlot(
+        slot.toExecutedSlot(new ArchivePosition(0, previousIndex + slot.countMessages())));
     withheldSwaps = withheldSwaps.applySlot(slot.eventsBefore(), before, after);
   }
 

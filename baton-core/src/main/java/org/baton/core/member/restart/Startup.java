@@ -1,6 +1,5 @@
 package org.baton.core.member.restart;
 
-import org.baton.core.slot.SenderNames;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -19,6 +18,7 @@ import org.baton.core.member.join.StartMode;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.platform.Release;
 import org.baton.core.slot.EpochStart;
+import org.baton.core.slot.SenderNames;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Lineage;
@@ -300,7 +300,8 @@ public final class Startup {
           EpochStart.startGeneration(
               start.state().startGeneration(self, release, List.of(), durability),
               Optional.empty(),
-              0, SenderNames.NONE);
+              0,
+              SenderNames.NONE);
     }
     node.enter(start);
   }

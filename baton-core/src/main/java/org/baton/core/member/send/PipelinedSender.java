@@ -1,6 +1,5 @@
 package org.baton.core.member.send;
 
-import org.baton.core.block.NamedRuns;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -8,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
 import org.baton.api.Member;
+import org.baton.core.block.NamedRuns;
 
 /**
  * Sends for a client in another process, where one refusal also discards the sends behind it. An
@@ -36,8 +36,8 @@ public final class PipelinedSender {
   }
 
   /**
-   * Like {@link #offer(ByteBuffer)}, under {@code name}. The client numbers its requests in advance,
-   * so this takes a sequence even if the name is fenced.
+   * Like {@link #offer(ByteBuffer)}, under {@code name}. The client numbers its requests in
+   * advance, so this takes a sequence even if the name is fenced.
    */
   public long offer(OwnedName name, long number, ByteBuffer payload) {
     return recordResult(name.enqueueMessage(number, payload, null, !pollHasWaited()));

@@ -1,6 +1,5 @@
 package org.baton.core.member.send;
 
-import org.baton.core.block.NamedRuns;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.baton.core.credit.CostLedger.computeCost;
 
@@ -8,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.TreeSet;
+import org.baton.core.block.NamedRuns;
 import org.baton.core.block.SealedRun;
 import org.baton.core.memory.MessageRing;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package org.baton.core.member.send;
 
-import org.baton.core.block.NamedRuns;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.nio.ByteBuffer;
@@ -18,6 +17,7 @@ import org.baton.api.Member;
 import org.baton.api.MessageId;
 import org.baton.api.Refusal;
 import org.baton.api.SendResult;
+import org.baton.core.block.NamedRuns;
 import org.baton.core.block.SealedRun;
 import org.baton.core.credit.CostLedger;
 import org.baton.core.credit.SendCredit;

@@ -1,6 +1,5 @@
 package org.baton.core.member.service;
 
-import org.baton.core.slot.NameTable;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -10,6 +9,7 @@ import org.baton.api.Peer;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot.DeliveredRun;
+import org.baton.core.slot.NameTable;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.GroupState;
 import org.baton.core.storage.record.ArchivedSlot;
@@ -54,6 +54,7 @@ public final class DurabilityGate {
 
   /** The names at {@link #position}. */
   private final NameTable names = new NameTable();
+
   private WithheldSwaps withheldSwaps;
   private ArchivePosition archivedPosition;
   private @Nullable Map<ArchivePosition, ArchivedSlot> earlierEntries;

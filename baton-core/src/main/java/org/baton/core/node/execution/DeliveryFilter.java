@@ -125,7 +125,8 @@ final class DeliveryFilter {
                     source.block.getId(),
                     source.streamUnorderedRuns().boxed().toList(),
                     runIndexes)));
-    return new SavedExecution.Filter(orderedIndex, lastSequences, openBlocks, names.getTable().saveNumbers());
+    return new SavedExecution.Filter(
+        orderedIndex, lastSequences, openBlocks, names.getTable().saveNumbers());
   }
 
   /** Replaces the state with the result of {@link #save} for the same {@code voters}. */

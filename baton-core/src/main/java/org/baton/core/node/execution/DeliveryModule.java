@@ -1,6 +1,5 @@
 package org.baton.core.node.execution;
 
-import org.baton.core.slot.SenderNames;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -28,6 +27,7 @@ import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.slot.Position;
 import org.baton.core.slot.RunSequence;
+import org.baton.core.slot.SenderNames;
 import org.baton.core.slot.Slot;
 import org.baton.core.slot.SlotEvent;
 import org.baton.core.slot.StateHashes;
@@ -96,7 +96,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.events = context.getNotifier(Group.SERVICE);
-    this.filter = new DeliveryFilter(id -> resolvedBlocks.add(new ResolvedBlock(executedSlot, id)), names);
+    this.filter =
+        new DeliveryFilter(id -> resolvedBlocks.add(new ResolvedBlock(executedSlot, id)), names);
     this.budget = local.turnBudget();
     this.executionTimer = new Timer(context, this::executeDecidedSlots);
     this.divergence =
@@ -177,7 +178,11 @@ public final class DeliveryModule implements ProtocolModule, Group {
   public SavedState saveState() {
     Current saved = requireNonNull(current);
     return new SavedState(
-        saved.epochStart(), saved.state(), restartNotice, Optional.ofNullable(finalState), names.getTable().saveOwners());
+        saved.epochStart(),
+        saved.state(),
+        restartNotice,
+        Optional.ofNullable(finalState),
+        names.getTable().saveOwners());
   }
 
   /** Returns the highest {@link Command.Checkpoint#settledEpoch}. */
@@ -275,7 +280,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
     boolean startsEpoch = slot.index() == before.epochStart().slotIndex() + 1;
     List<SlotEvent> eventsBefore = startsEpoch ? establishEpoch(before) : List.of();
     List<ExecutedSlot.DeliveredRun> runs = orderRuns(slot.runs());
-    List<SlotEvent> eventsAfter = names.takeEvents(hasOnlyCredits(slot) ? List.of() : applyCommands(slot, before));
+    List<SlotEvent> eventsAfter =
+        names.takeEvents(hasOnlyCredits(slot) ? List.of() : applyCommands(slot, before));
     GroupState state = finalState != null ? finalState : requireNonNull(current).state();
     if (hasTimeAdvanced
         && slot.hasTick()
@@ -464,7 +470,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
             viewChanged ? membership.epoch() : before.epochStart().viewId(),
             viewChanged ? filter.getOrderedIndex() : before.epochStart().viewIndex(),
             restartNotice,
-            timeMicros, names.getTable().save()));
+            timeMicros,
+            names.getTable().save()));
     if (dropsOwnRuns) {
       events.onRunsDropped();
     }

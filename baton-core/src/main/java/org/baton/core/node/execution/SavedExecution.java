@@ -27,7 +27,11 @@ public record SavedExecution(
    * @param openBlocks the partly ordered blocks, oldest first, and then the others with a held run
    * @param lastNumbers those of {@link SavedState#nameOwners}
    */
-  public record Filter(long orderedIndex, List<Long> lastSequences, List<OpenBlock> openBlocks, @Since(2) List<Long> lastNumbers) {}
+  public record Filter(
+      long orderedIndex,
+      List<Long> lastSequences,
+      List<OpenBlock> openBlocks,
+      @Since(2) List<Long> lastNumbers) {}
 
   /** A block with the indexes of its runs that are not ordered yet, or are held back. */
   public record OpenBlock(BlockId id, List<Integer> unorderedRuns, List<Integer> heldRuns) {}

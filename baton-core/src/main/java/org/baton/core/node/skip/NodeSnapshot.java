@@ -1,6 +1,5 @@
 package org.baton.core.node.skip;
 
-import org.baton.core.slot.SenderNames;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import org.baton.core.node.durability.SavedDurability;
 import org.baton.core.node.execution.SavedExecution;
 import org.baton.core.node.execution.SavedState;
 import org.baton.core.service.StreamRecord;
+import org.baton.core.slot.SenderNames;
 import org.baton.core.state.ArchivePosition;
 
 /**
@@ -38,6 +38,7 @@ public record NodeSnapshot(SavedState state, Results results) {
         state.finalState().orElse(state.state()),
         sequences,
         state.restartNotice(),
-        results.execution().timeMicros(), new SenderNames(state.nameOwners(), filter.lastNumbers()));
+        results.execution().timeMicros(),
+        new SenderNames(state.nameOwners(), filter.lastNumbers()));
   }
 }

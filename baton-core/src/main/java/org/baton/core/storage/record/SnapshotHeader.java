@@ -1,12 +1,12 @@
 package org.baton.core.storage.record;
 
-import org.baton.core.slot.SenderNames;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Map;
+import org.baton.core.slot.SenderNames;
 import org.baton.core.state.GroupState;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.Since;
@@ -21,7 +21,8 @@ public record SnapshotHeader(
     GroupState state,
     Map<Long, Long> senderSequences,
     WithheldSwaps withheldSwaps,
-    @Since(2) long timeMicros, @Since(2) SenderNames names) {
+    @Since(2) long timeMicros,
+    @Since(2) SenderNames names) {
   private static final Codec<SnapshotHeader> CODEC = Codec.of(SnapshotHeader.class);
 
   /** Precedes the length. Format 2 starts with the length, which is never negative. */

@@ -1,6 +1,5 @@
 package org.baton.core.storage.record;
 
-import org.baton.core.slot.SenderNames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -24,6 +23,7 @@ import org.baton.api.View;
 import org.baton.core.block.Block;
 import org.baton.core.platform.Release;
 import org.baton.core.slot.ExecutedSlot.DeliveredRun;
+import org.baton.core.slot.SenderNames;
 import org.baton.core.slot.SlotEvent;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.Durability;

@@ -20,9 +20,9 @@ import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.transfer.SnapshotDelay;
 import org.baton.core.platform.Platform;
 import org.baton.core.service.StreamRecord;
-import org.baton.core.slot.SenderNames;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.EventSlots;
+import org.baton.core.slot.SenderNames;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
@@ -87,7 +87,8 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
         START.state(),
         Map.of(SELF.id(), 1L),
         Optional.empty(),
-        0, SenderNames.NONE);
+        0,
+        SenderNames.NONE);
   }
 
   /** On a follower, the protocol thread can terminate before the node thread ends its batch. */

@@ -32,7 +32,8 @@ final class RunBufferTest {
   private void sendBursts(int burstCount, int chunksPerBurst) {
     for (int burstIndex = 0; burstIndex < burstCount; burstIndex++) {
       for (int chunkIndex = 0; chunkIndex < chunksPerBurst; chunkIndex++) {
-        buffer.appendMessage(null, ByteBuffer.allocate(SealedRun.MAX_BYTES - SealedRun.LENGTH_BYTES));
+        buffer.appendMessage(
+            null, ByteBuffer.allocate(SealedRun.MAX_BYTES - SealedRun.LENGTH_BYTES));
         assertThat(buffer.pollRun(SealedRun.MAX_BYTES)).isNotNull();
       }
       buffer.releaseRuns(Long.MAX_VALUE);
