@@ -42,6 +42,7 @@ class _FrameType(IntEnum):
     SNAPSHOT_CAPTURED = 9
     RESTORED = 10
     CONSUMED = 11
+    READ_BARRIER = 12
     ERROR = 64
     WELCOME = 65
     MESSAGE = 66
@@ -56,6 +57,8 @@ class _FrameType(IntEnum):
     RESTART = 75
     TERMINATED = 76
     CALL_FAILED = 77
+    TICK = 78
+    BARRIER_PASSED = 79
 
 
 # Each of these frames answers one request.
@@ -63,6 +66,7 @@ _ANSWER_TYPES = {
     _FrameType.RESOLVED,
     _FrameType.STATUS,
     _FrameType.CALL_FAILED,
+    _FrameType.BARRIER_PASSED,
 }
 
 
@@ -105,6 +109,12 @@ class Message(NamedTuple):
         return self.delivery_index
 
 
+class Tick(NamedTuple):
+    """The group time, at one position in the group's order. See Member's `tick_interval`."""
+
+    timestamp_micros: int
+
+
 class View(NamedTuple):
     id: int
     last_index: int
@@ -133,6 +143,13 @@ class Status(NamedTuple):
     has_majority: bool
     ordered_index: int
     durable_index: int
+
+
+class BarrierPassed(NamedTuple):
+    """The events before this one include all that was accepted before request_read_barrier."""
+
+    request_id: int
+    last_index: int
 
 
 class CallFailed(NamedTuple):
@@ -169,8 +186,8 @@ class Terminated(NamedTuple):
     detail: str
 
 
-Delivery = Message | View | SnapshotRequest | Restore | Restart | Terminated
-Reply = Accepted | Refused | Resolved | Status | CallFailed
+Delivery = Message | Tick | View | SnapshotRequest | Restore | Restart | Terminated
+Reply = Accepted | Refused | Resolved | Status | BarrierPassed | CallFailed
 Event = Delivery | Reply
 
 
@@ -357,16 +374,26 @@ class Member:
     """One connection, and so one incarnation of a group member.
 
     With `has_state`, handle Restore and answer every SnapshotRequest. Send only after a View that
-    contains `peer`; `has_joined` is true from then on.
+    contains `peer`; `has_joined` is true from then on. With a `tick_interval`, in seconds, the
+    events include each Tick of the group, and the group ticks at least that often.
     """
 
-    def __init__(self, path: str | os.PathLike[str], group: str, *, has_state: bool = True) -> None:
+    def __init__(
+        self,
+        path: str | os.PathLike[str],
+        group: str,
+        *,
+        has_state: bool = True,
+        tick_interval: float | None = None,
+    ) -> None:
+        if tick_interval is not None and not 0.1 <= tick_interval <= 3600:
+            raise ValueError(f"tick_interval must be from 0.1 to 3600 s, but is {tick_interval}")
         self._socket = socket.socket(socket.AF_UNIX)
         try:
             self._socket.settimeout(None)  # Overrides socket.setdefaulttimeout.
             self._socket.connect(os.fspath(path))
             self._connection = _Connection(self._socket)
-            welcome = self._exchange_hello(group, has_state)
+            welcome = self._exchange_hello(group, has_state, round(1000 * (tick_interval or 0)))
         except BaseException:
             self.close()
             raise
@@ -511,6 +538,14 @@ class Member:
         """Request a Status event."""
         self._send_request(_FrameType.GET_STATUS, b"")
 
+    def request_read_barrier(self) -> int:
+        """Request a BarrierPassed event, and return its request id.
+
+        A read of the state after that event is linearizable. The answer is CallFailed instead if
+        the member has not joined, or has no majority.
+        """
+        return self._start_call(_FrameType.READ_BARRIER)
+
     def send_snapshot(self, request_id: int, snapshot: bytes) -> None:
         """Answer a SnapshotRequest with the captured state.
 
@@ -544,9 +579,9 @@ class Member:
         """Disconnect. The member leaves the group."""
         self._socket.close()
 
-    def _exchange_hello(self, group: str, has_state: bool) -> _FieldReader:
+    def _exchange_hello(self, group: str, has_state: bool, tick_millis: int) -> _FieldReader:
         hello = _U32.pack(PROTOCOL_VERSION) + _encode_string(group) + bytes([has_state])
-        self._connection.write_frame(_FrameType.HELLO, hello)
+        self._connection.write_frame(_FrameType.HELLO, hello + _U32.pack(tick_millis))
         frame = self._connection.read_frame(None)
         assert frame is not None
         self._connection.end_update()
@@ -598,6 +633,10 @@ class Member:
                 return Resolved(message_id, fields.read_string())
             case _FrameType.STATUS:
                 return Status(fields.read_bool(), fields.read_u64(), fields.read_u64())
+            case _FrameType.TICK:
+                return Tick(fields.read_u64())
+            case _FrameType.BARRIER_PASSED:
+                return BarrierPassed(fields.read_u64(), fields.read_u64())
             case _FrameType.CALL_FAILED:
                 return CallFailed(fields.read_u64(), fields.read_string(), fields.read_string())
             case _FrameType.RESTORE_END:

@@ -51,6 +51,18 @@ public interface Member extends AutoCloseable {
    */
   boolean awaitCapacity(int payloadBytes, Duration timeout) throws InterruptedException;
 
+  /**
+   * Completes once the application has received every message and tick that any member had accepted
+   * or delivered before this call. A read of its state that follows is linearizable. The barrier
+   * multicasts no message, writes to no disk, and depends on no clock.
+   *
+   * <p>The result is the index of the last message that the application has received. The future
+   * fails with a {@link ReadBarrierException} if the member has not joined, has no majority, or
+   * terminates. Concurrent calls may share it, so a caller cannot complete or cancel it. A callback
+   * must not wait for it.
+   */
+  CompletableFuture<Long> readBarrier();
+
   /** Resolves a {@link SendResult.Unknown} of an earlier incarnation. */
   Resolution resolve(MessageId id);
 

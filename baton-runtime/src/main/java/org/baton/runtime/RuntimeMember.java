@@ -210,8 +210,9 @@ final class RuntimeMember implements ManagedMember {
     return member.awaitCapacity(payloadBytes, timeout);
   }
 
-  @Override
-  public Resolution resolve(MessageId id) {
+  @Override public CompletableFuture<Long> readBarrier() { return member.readBarrier(); }
+
+@Override public Resolution resolve(MessageId id) {
     return member.resolve(id);
   }
 

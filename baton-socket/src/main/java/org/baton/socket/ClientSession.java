@@ -1,5 +1,6 @@
 package org.baton.socket;
 
+import java.util.Optional;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,6 +38,7 @@ public final class ClientSession implements Application {
   private final SocketChannel channel;
   private final boolean hasState;
   private final int sendBufferBytes;
+private final Optional<Duration> tickInterval;
   private final ClientProgress progress = new ClientProgress();
   private final FrameWriter output;
   private final SnapshotRequests snapshots;
@@ -49,7 +51,8 @@ public final class ClientSession implements Application {
   /** Callbacks can run before {@link #attach}. They wait for this, so that WELCOME goes first. */
   private final CompletableFuture<Member> attachedMember = new CompletableFuture<>();
 
-  ClientSession(SocketChannel channel, int version, boolean hasState, int sendBufferBytes) {
+  ClientSession(SocketChannel channel, int version, boolean hasState, int sendBufferBytes, Optional<Duration> tickInterval) {
+this.tickInterval = tickInterval;
     this.output = new FrameWriter(version);
     this.snapshots = new SnapshotRequests(output);
     this.channel = channel;
@@ -117,8 +120,12 @@ public final class ClientSession implements Application {
     getOutput().addEvent(frame.putLong(restart.recoveredIndex()).putBoolean(restart.forced()));
   }
 
-  @Override
-  public boolean hasState() {
+  @Override public void onTick(long timestampMicros) {
+if (tickInterval.isPresent()) { getOutput().addEvent(new FrameBuilder(FrameType.TICK).putLong(timestampMicros)); } }
+
+@Override public Optional<Duration> getTickInterval() { return tickInterval; }
+
+@Override public boolean hasState() {
     return hasState;
   }
 

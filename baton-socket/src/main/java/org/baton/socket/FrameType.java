@@ -15,6 +15,7 @@ enum FrameType {
   SNAPSHOT_CAPTURED(9),
   RESTORED(10),
   CONSUMED(11),
+READ_BARRIER(12),
 
   ERROR(64),
   WELCOME(65),
@@ -29,7 +30,9 @@ enum FrameType {
   RESTORE_END(74),
   RESTART(75),
   TERMINATED(76),
-  CALL_FAILED(77);
+  CALL_FAILED(77),
+TICK(78),
+BARRIER_PASSED(79);
 
   private static final FrameType[] VALUES = values();
 

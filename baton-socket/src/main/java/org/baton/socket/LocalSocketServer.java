@@ -1,5 +1,7 @@
 package org.baton.socket;
 
+import org.baton.core.timing.TickInterval;
+import java.util.Optional;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -154,14 +156,24 @@ public final class LocalSocketServer implements AutoCloseable {
             ErrorCode.WRONG_GROUP, "this member belongs to the group '" + config.group() + "'");
       }
       boolean hasState = hello.getBoolean();
-      hello.requireEnd();
-      return new ClientSession(channel, version, hasState, config.sendBufferBytes());
+      Optional<Duration> tickInterval = version > OLDEST_VERSION ? readTickInterval(hello) : Optional.empty();
+hello.requireEnd();
+      return new ClientSession(channel, version, hasState, config.sendBufferBytes(), tickInterval);
     } catch (ProtocolException e) {
       throw new HandshakeException(ErrorCode.PROTOCOL_VIOLATION, e.getMessage());
     }
   }
 
-  /** A Unix domain socket has no read timeout in Java. Closing the channel ends the task. */
+  private static Optional<Duration> readTickInterval(Frame hello) throws ProtocolException {
+    int millis = hello.body().hasRemaining() ? hello.getInt() : 0;
+    try {
+      return millis == 0 ? Optional.empty() : Optional.of(TickInterval.requireValid(Duration.ofMillis(Integer.toUnsignedLong(millis))));
+    } catch (IllegalArgumentException e) {
+      throw new ProtocolException(e.getMessage());
+    }
+  }
+
+/** A Unix domain socket has no read timeout in Java. Closing the channel ends the task. */
   private static @Nullable Frame readFirstFrame(SocketChannel channel)
       throws ProtocolException, InterruptedException {
     FutureTask<@Nullable Frame> task =

@@ -1,5 +1,6 @@
 package org.baton.socket;
 
+import org.baton.api.ReadBarrierException;
 import java.net.ProtocolException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -41,7 +42,8 @@ final class PendingReplies {
             : failure;
     String code =
         switch (cause) {
-          case IllegalArgumentException _ -> "INVALID_ARGUMENT";
+          case ReadBarrierException error -> error.getReason().name();
+case IllegalArgumentException _ -> "INVALID_ARGUMENT";
           default -> "FAILED";
         };
     return new FrameBuilder(FrameType.CALL_FAILED)

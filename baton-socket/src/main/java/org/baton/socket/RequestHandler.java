@@ -14,6 +14,7 @@ final class RequestHandler {
   private final FrameWriter output;
   private final SnapshotRequests snapshots;
   private final ClientProgress progress;
+private final PendingReplies calls;
   private final PipelinedSender sender;
   private long nextSequence = 1;
 
@@ -28,7 +29,7 @@ final class RequestHandler {
     this.member = member;
     this.output = output;
     this.snapshots = snapshots;
-    this.progress = progress;
+    this.progress = progress;this.calls = new PendingReplies(output);
     sender =
         member.createPipelinedSender(() -> output.reportAccepted(member.getAcceptedSequence()));
   }
@@ -37,7 +38,8 @@ final class RequestHandler {
     switch (frame.type()) {
       case SEND -> onSend(frame);
       case RESOLVE -> onResolve(frame);
-      case GET_STATUS -> onGetStatus(frame);
+      case READ_BARRIER -> onReadBarrier(frame);
+case GET_STATUS -> onGetStatus(frame);
       case SNAPSHOT_CHUNK -> snapshots.onChunk(frame);
       case SNAPSHOT_END -> snapshots.onEnd(frame);
       case SNAPSHOT_FAILED -> snapshots.onFailed(frame);
@@ -83,7 +85,14 @@ final class RequestHandler {
             .putString(member.resolve(id).name()));
   }
 
-  private void onGetStatus(Frame frame) throws ProtocolException {
+  /** The callbacks have queued their frames before the barrier completes, so the reply follows them. */
+private void onReadBarrier(Frame frame) throws ProtocolException {
+long requestId = frame.getLong();
+frame.requireEnd();
+calls.replyWhenComplete(requestId, member.readBarrier(), index -> new FrameBuilder(FrameType.BARRIER_PASSED).putLong(requestId).putLong(index));
+}
+
+private void onGetStatus(Frame frame) throws ProtocolException {
     frame.requireEnd();
     MemberStatus status = member.getStatus();
     output.addReply(

@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.core.node.execution.BarrierBatcher;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.List;
@@ -115,7 +116,9 @@ public final class NodeStack {
     replicatedLog =
         stack.install(FixedModule.LOG, context -> new ReplicatedLog(context, local, hashes));
     delivery =
-        stack.install(FixedModule.DELIVERY, context -> new DeliveryModule(context, local, hashes));
+        stack.install(FixedModule.DELIVERY, context -> {
+context.subscribe(Group.SERVICE, new BarrierBatcher(context, self.id(), address.term()));
+return new DeliveryModule(context, local, hashes);});
     outbox =
         stack.install(
             FixedModule.OUTBOX, context -> new OutboxModule(context, local, delegate.sends()));

@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.core.member.delivery.ReadBarriers;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import java.util.Optional;
@@ -60,7 +61,7 @@ final class StackDriver implements Network.Receiver {
         new MemoryHistory(local, () -> getModules().node().getDelegation().isDelegate());
     this.output =
         new DurableOutput(
-            local.platform()::nanoTime, sendQueue, deliveryQueue, status, memoryHistory);
+            local.platform(), sendQueue, deliveryQueue, status, memoryHistory);
     var port =
         new MemberPort(this::createReport, sendQueue, deliveryQueue, () -> getModules().library());
     this.modules = MemberModules.install(local, deliveryQueue, output, status, port, lifecycle);
@@ -71,6 +72,8 @@ final class StackDriver implements Network.Receiver {
     Executor protocolExecutor = lifecycle::executeOnProtocolThread;
     this.swapRequests = new SwapRequests(local, protocolExecutor, modules);
     this.pendingCalls = new PendingCalls(protocolExecutor);
+status.getBarrierSequence().setListener(() -> protocolExecutor.execute(this::submitBarrier));
+lifecycle.runAfterTermination(error -> output.getBarriers().markTerminated(String.valueOf(error.getMessage())));
   }
 
   MemberModules getModules() {
@@ -85,7 +88,9 @@ final class StackDriver implements Network.Receiver {
     return output;
   }
 
-  SwapRequests getSwapRequests() {
+  ReadBarriers getBarriers() { return output.getBarriers(); }
+
+SwapRequests getSwapRequests() {
     return swapRequests;
   }
 
@@ -249,7 +254,7 @@ final class StackDriver implements Network.Receiver {
           modules.restart().getStatus(),
           collectCounters(),
           nowNanos);
-      status.getResolver().findPendingBarrier().ifPresent(this::submitBarrier);
+      if (status.getBarrierSequence().isPending()) { lifecycle.executeOnProtocolThread(this::submitBarrier); }
     }
     consumer.endBatch();
 
@@ -258,10 +263,7 @@ final class StackDriver implements Network.Receiver {
     }
   }
 
-  private void submitBarrier(long sequence) {
-    var request = new NodeRequest.Submit(new Command.Barrier(local.self().id(), sequence));
-    lifecycle.executeOnProtocolThread(() -> modules.node().submit(request));
-  }
+  private void submitBarrier() { modules.node().submit(new NodeRequest.RequestBarrier(status.getBarrierSequence().beginSubmission())); }
 
   private Map<String, Long> collectCounters() {
     Optional<NodeStack> node = delegation.findNode();

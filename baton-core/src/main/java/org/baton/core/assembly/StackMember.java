@@ -210,8 +210,9 @@ public final class StackMember implements ManagedMember {
     return sendQueue.awaitCapacity(payloadBytes, timeout);
   }
 
-  @Override
-  public Resolution resolve(MessageId id) {
+  @Override public CompletableFuture<Long> readBarrier() { return driver.getBarriers().requestRead(); }
+
+@Override public Resolution resolve(MessageId id) {
     boolean accepted = id.senderId() == self.id() && id.sequence() <= getAcceptedSequence();
     return accepted ? Resolution.DELIVERED : driver.getStatusPublisher().getResolver().resolve(id);
   }
@@ -362,7 +363,8 @@ public final class StackMember implements ManagedMember {
   private final class DeliveryObserver implements DeliveryQueue.Observer {
     @Override
     public void onJoining() {
-      lifecycle.beginJoin();
+      driver.getBarriers().markJoined();
+lifecycle.beginJoin();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.baton.core.service;
 
+import org.baton.spi.codec.Since;
 import java.util.Map;
 import org.baton.api.Peer;
 import org.baton.core.latency.RecentLatency;
@@ -13,7 +14,10 @@ public sealed interface NodeRequest {
   /** Asks the node to send {@code command} to the proposer. */
   record Submit(Command command) implements NodeRequest {}
 
-  /** The member's archive has changed, or a heartbeat interval has passed. */
+  /** Asks for a {@link StreamRecord.BarrierExecuted} with {@code sequence}. */
+@Since(2) record RequestBarrier(long sequence) implements NodeRequest {}
+
+/** The member's archive has changed, or a heartbeat interval has passed. */
   record ReportSync(SyncReport report) implements NodeRequest {}
 
   /** The member's latencies in the last few seconds. */

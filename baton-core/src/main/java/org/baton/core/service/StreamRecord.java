@@ -1,5 +1,6 @@
 package org.baton.core.service;
 
+import org.baton.spi.codec.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,8 +95,8 @@ public sealed interface StreamRecord {
   /** The node cannot continue under any delegate, and its members fail. */
   record Failed(String detail) implements Notice {}
 
-  /** The preceding slot contains {@code barrier}. */
-  record BarrierExecuted(Command.Barrier barrier) implements Notice {}
+  /** The executed slot {@code slotIndex} was proposed after a member had requested {@code barrier}. */
+record BarrierExecuted(Command.Barrier barrier, @Since(2) long slotIndex) implements Notice {}
 
   /** The preceding slot contains a {@link Command.MarkRecord}. */
   record MarkerRequested(long revision) implements Notice {}

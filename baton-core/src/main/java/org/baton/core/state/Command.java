@@ -255,7 +255,7 @@ public sealed interface Command {
   record RecordZone(long nodeId, long term, String zone) implements Command {}
 
   /**
-   * Changes nothing. A member that executes its own barrier has executed every slot that was
+   * Changes nothing. A node that executes its own barrier has executed every slot that was
    * decided before it chose {@code sequence}.
    */
   record Barrier(long memberId, long sequence) implements Command {}

@@ -13,11 +13,11 @@ public final class TickInterval {
   private TickInterval() {}
 
   /** Throws {@link IllegalArgumentException} if {@code interval} is outside the limits. */
-  public static long toValidNanos(Duration interval) {
+  public static Duration requireValid(Duration interval) {
     if (interval.compareTo(MIN) < 0 || interval.compareTo(MAX) > 0) {
       throw new IllegalArgumentException(
-          "the tick interval must be from 100 ms to 1 h, but is " + interval);
+          "the tick interval must be from 100 ms to 1 h, but is " + interval.toMillis() + " ms");
     }
-    return interval.toNanos();
+    return interval;
   }
 }

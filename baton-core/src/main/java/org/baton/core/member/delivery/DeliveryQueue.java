@@ -1,5 +1,8 @@
 package org.baton.core.member.delivery;
 
+import java.time.Duration;
+import java.util.function.LongConsumer;
+import java.util.ArrayDeque;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -52,8 +55,9 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   private record SnapshotRequest(long minSlot, BiConsumer<Application, SnapshotPosition> task) {}
 
-  @FunctionalInterface
-  private interface Step {
+  private record SlotTask(long minSlot, LongConsumer task) {}
+
+@FunctionalInterface private interface Step {
     void run() throws IOException;
   }
 
@@ -69,7 +73,8 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   private final SlotBacklog backlog;
   private final List<SnapshotRequest> snapshotRequests = new ArrayList<>();
-  private Consumer<Message> messageListener = _ -> {};
+  private final ArrayDeque<SlotTask> slotTasks = new ArrayDeque<>();
+private Consumer<Message> messageListener = _ -> {};
   private @Nullable Step restoreStep;
   private @Nullable Step finalStep;
   private volatile boolean running;
@@ -98,7 +103,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
     this.application = application;
     this.tickIntervalNanos =
-        application.getTickInterval().map(TickInterval::toValidNanos).orElse(0L);
+        application.getTickInterval().map(TickInterval::requireValid).map(Duration::toNanos).orElse(0L);
     this.executor = executor;
     this.snapshotDelay = snapshotDelay;
     this.observer = observer;
@@ -167,8 +172,16 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
     wakeIfIdle();
   }
 
-  @Override
-  public long getSnapshotDelayNanos() {
+  /**
+   * Passes the index of the last message to {@code task}, once the application has received all of
+   * {@code minSlot}. It never runs after a dropped callback. Tasks run in the order of the calls.
+   */
+  synchronized void runAfterSlot(long minSlot, LongConsumer task) {
+    slotTasks.add(new SlotTask(minSlot, task));
+    wakeIfIdle();
+  }
+
+@Override public long getSnapshotDelayNanos() {
     return snapshotDelay.getNanos();
   }
 
@@ -336,7 +349,11 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
       nextSnapshotSlot = Math.min(nextSnapshotSlot, request.minSlot());
     }
     SnapshotPosition position = backlog.skipEmptySlots(nextSnapshotSlot);
-    for (int i = 0; i < snapshotRequests.size(); i++) {
+    if (!slotTasks.isEmpty() && slotTasks.element().minSlot() <= position.slotIndex()) {
+      LongConsumer task = slotTasks.remove().task();
+      return () -> task.accept(position.lastIndex());
+    }
+for (int i = 0; i < snapshotRequests.size(); i++) {
       if (snapshotRequests.get(i).minSlot() <= position.slotIndex()) {
         SnapshotRequest request = snapshotRequests.remove(i);
         snapshotDelay.setTakingSnapshot(true);

@@ -1,5 +1,6 @@
 package org.baton.core.member.delivery;
 
+import org.baton.core.platform.Platform;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -23,6 +24,7 @@ public final class DurableOutput implements DurabilityGate.Output {
   private final SendQueue sendQueue;
   private final DeliveryQueue deliveryQueue;
   private final StatusPublisher status;
+private final ReadBarriers barriers;
   private final AcceptanceMonitor acceptanceMonitor;
   private final List<MessageTap> taps = new CopyOnWriteArrayList<>();
   private final List<ExecutedSlot> slots = new ArrayList<>();
@@ -34,7 +36,7 @@ public final class DurableOutput implements DurabilityGate.Output {
   private long skippedArchivedSlot;
 
   public DurableOutput(
-      LongSupplier clock,
+      Platform platform,
       SendQueue sendQueue,
       DeliveryQueue deliveryQueue,
       StatusPublisher status,
@@ -43,7 +45,8 @@ public final class DurableOutput implements DurabilityGate.Output {
     this.sendQueue = sendQueue;
     this.deliveryQueue = deliveryQueue;
     this.status = status;
-    this.acceptanceMonitor = new AcceptanceMonitor(clock);
+    this.acceptanceMonitor = new AcceptanceMonitor(platform::nanoTime);
+this.barriers = new ReadBarriers(platform, status.getBarrierSequence(), deliveryQueue);
   }
 
   /** Thread-safe. */
@@ -76,12 +79,11 @@ public final class DurableOutput implements DurabilityGate.Output {
 
   void setMajority(boolean hasMajority) {
     sendQueue.setMajority(hasMajority);
-    status.setMajority(hasMajority);
+    status.setMajority(hasMajority);barriers.setMajority(hasMajority);
   }
 
-  void recordBarrier(long sequence) {
-    status.getResolver().recordBarrier(sequence);
-  }
+  /** Thread-safe. */
+public ReadBarriers getBarriers() { return barriers; }
 
   void setLacksSecondCopy(boolean value) {
     sendQueue.setLacksSecondCopy(value);

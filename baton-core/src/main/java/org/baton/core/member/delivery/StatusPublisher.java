@@ -1,5 +1,6 @@
 package org.baton.core.member.delivery;
 
+import org.baton.core.member.send.BarrierSequence;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,7 +42,8 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
           Map.of());
 
   private final FinalState finalState = new FinalState();
-  private final SendResolver resolver = new SendResolver();
+  private final BarrierSequence barrierSequence = new BarrierSequence();
+private final SendResolver resolver = new SendResolver(barrierSequence);
   private volatile MemberStatus status = INITIAL_STATUS;
 
   private volatile View replayedView = INITIAL_STATUS.view();
@@ -181,7 +183,9 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
     return Optional.ofNullable(state);
   }
 
-  public SendResolver getResolver() {
+  public BarrierSequence getBarrierSequence() { return barrierSequence; }
+
+public SendResolver getResolver() {
     return resolver;
   }
 }

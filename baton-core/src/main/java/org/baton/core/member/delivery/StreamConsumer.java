@@ -106,9 +106,9 @@ public final class StreamConsumer {
           terminator.accept(new Termination(Termination.Cause.FAILED, detail));
       case StreamRecord.Traced traced -> tracer.recordTrace(traced.trace());
       case StreamRecord.MarkerRequested(long revision) -> revisionToMark = revision;
-      case StreamRecord.BarrierExecuted(var barrier) -> {
+      case StreamRecord.BarrierExecuted(var barrier, long slotIndex) -> {
         if (barrier.memberId() == self.id() && departure == null) {
-          output.recordBarrier(barrier.sequence());
+          output.getBarriers().confirmUpTo(barrier.sequence(), slotIndex - 1);
         }
       }
     }

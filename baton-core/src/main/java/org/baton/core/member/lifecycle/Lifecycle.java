@@ -110,8 +110,10 @@ public final class Lifecycle {
 
   /** Fails {@code result} if it is still incomplete when the member has terminated. */
   public void failOnTermination(CompletableFuture<?> result) {
-    var _ = terminated.thenAccept(result::completeExceptionally);
-  }
+    runAfterTermination(result::completeExceptionally); }
+
+/** Passes the error for outstanding calls to {@code action}, on the result thread. */
+public void runAfterTermination(Consumer<IllegalStateException> action) { var _ = terminated.thenAccept(action); }
 
   /** Returns the cause of the requested termination, or null. */
   public @Nullable Termination getTermination() {

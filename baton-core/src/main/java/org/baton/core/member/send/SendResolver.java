@@ -23,8 +23,9 @@ public final class SendResolver {
   private final LinkedHashMap<Long, Long> barriersBySenderId = new LinkedHashMap<>();
   private @Nullable Membership executedMembership;
   private @Nullable Membership finalMembership;
-  private long requestedBarrier;
-  private long executedBarrier;
+  private final BarrierSequence barriers;
+
+public SendResolver(BarrierSequence barriers) { this.barriers = barriers; }
 
   public synchronized void setExecutedMembership(Membership membership) {
     executedMembership = membership;
@@ -35,16 +36,7 @@ public final class SendResolver {
     finalMembership = membership;
   }
 
-  public synchronized void recordBarrier(long sequence) {
-    executedBarrier = Math.max(executedBarrier, sequence);
-  }
-
-  /** Returns the sequence of the barrier that this member must submit. */
-  public synchronized OptionalLong findPendingBarrier() {
-    return requestedBarrier > executedBarrier
-        ? OptionalLong.of(requestedBarrier)
-        : OptionalLong.empty();
-  }
+  
 
   public synchronized Resolution resolve(MessageId id) {
     if (finalMembership == null || executedMembership == null) {
@@ -60,10 +52,10 @@ public final class SendResolver {
         || executedMembership.findDeparture(id.senderId()).isPresent()) {
       return Resolution.PENDING;
     }
-    long barrier = barriersBySenderId.computeIfAbsent(id.senderId(), _ -> ++requestedBarrier);
+    long barrier = barriersBySenderId.computeIfAbsent(id.senderId(), _ -> barriers.requestBarrier());
     if (barriersBySenderId.size() > MAX_UNKNOWN_SENDERS) {
       barriersBySenderId.pollFirstEntry();
     }
-    return barrier <= executedBarrier ? Resolution.SENDER_UNKNOWN : Resolution.PENDING;
+    return barriers.isConfirmed(barrier) ? Resolution.SENDER_UNKNOWN : Resolution.PENDING;
   }
 }

@@ -299,10 +299,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
         new StreamRecord.Executed(
             executed, isChanged ? describeChange(before, state) : Optional.empty()));
     for (Command command : slot.commands()) {
-      if (command instanceof Command.Barrier barrier
-          && members.listMemberIds().contains(barrier.memberId())) {
-        stream.publish(new StreamRecord.BarrierExecuted(barrier));
-      } else if (command instanceof Command.MarkRecord(long revision)) {
+      if (command instanceof Command.MarkRecord(long revision)) {
         stream.publish(new StreamRecord.MarkerRequested(revision));
       }
     }
