@@ -1,5 +1,6 @@
 package org.baton.checker;
 
+import org.baton.checker.history.HistoryEvent.BarrierPassed;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
 /**
- * Checks that a message which was accepted before another was sent has the lower index. The indexes
+ * Checks that a message which was accepted before another was sent has the lower index, and that a read barrier covers all that was accepted or read before it. The indexes
  * come from a message's sender, or else from the members that sampled that sender.
  */
 final class RealTimeCheck {
@@ -34,7 +35,7 @@ final class RealTimeCheck {
     this.findings = findings;
   }
 
-  static void checkOrder(Timeline timeline, Findings findings) {
+  static void checkOrder(Timeline timeline, Findings findings, Findings barrierFindings) {
     Map<Long, List<Incarnation>> membersByOrigin =
         timeline.getMembers().stream()
             .collect(
@@ -48,6 +49,8 @@ final class RealTimeCheck {
       RealTimeCheck check = new RealTimeCheck(timeline, findings, sampledIndexes);
       members.forEach(check::collectAcceptances);
       members.forEach(check::checkSends);
+members.forEach(check::collectReads);
+members.forEach(member -> check.checkBarriers(member, barrierFindings));
     }
   }
 
@@ -89,7 +92,20 @@ final class RealTimeCheck {
                     timeNanos, new Acceptance(sender, sequence, indexes.applyAsLong(sequence))));
   }
 
-  private void addAcceptance(long timeNanos, Acceptance acceptance) {
+  /** A later read must not return an older state. */
+private void collectReads(Incarnation reader) {
+for (BarrierPassed barrier : reader.getHistory().getEvents(BarrierPassed.class)) {
+addAcceptance(barrier.timeNanos(), new Acceptance(reader, 0, barrier.index())); } }
+
+private void checkBarriers(Incarnation reader, Findings barrierFindings) {
+for (BarrierPassed barrier : reader.getHistory().getEvents(BarrierPassed.class)) {
+barrierFindings.addChecked(1);
+var earlier = highestAcceptances.lowerEntry(barrier.requestNanos() - timeline.getClockErrorNanos());
+if (earlier != null && earlier.getValue().index() > barrier.index()) {
+barrierFindings.addViolation("%s called readBarrier at %s and got index %d, but index %d was accepted or read by %s at %s".formatted(reader, timeline.formatTime(barrier.requestNanos()), barrier.index(), earlier.getValue().index(), earlier.getValue().sender(), timeline.formatTime(earlier.getKey())));
+} } }
+
+private void addAcceptance(long timeNanos, Acceptance acceptance) {
     var earlier = highestAcceptances.floorEntry(timeNanos);
     if (earlier == null || earlier.getValue().index() < acceptance.index()) {
       highestAcceptances.put(timeNanos, acceptance);

@@ -1,5 +1,6 @@
 package org.baton.socket;
 
+import java.util.Optional;
 import static java.net.StandardProtocolFamily.UNIX;
 import static java.net.StandardSocketOptions.SO_SNDBUF;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,7 +23,7 @@ class SocketBufferTest extends SocketTestBase {
     int defaultBytes = channel.getOption(SO_SNDBUF);
     session =
         new ClientSession(
-            channel, LocalSocketServer.OLDEST_VERSION, true, createConfig().sendBufferBytes());
+            channel, LocalSocketServer.OLDEST_VERSION, true, createConfig().sendBufferBytes(), Optional.empty());
     member = addResource(foundGroup(session));
     session.attach(member);
     client.skipTo(FrameType.VIEW);

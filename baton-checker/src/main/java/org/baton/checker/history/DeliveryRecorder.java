@@ -80,6 +80,7 @@ final class DeliveryRecorder {
   private Sender[] senderArray = {};
   private long lastIndex;
   private long runningHash;
+private long timestampMicros;
   private long generation = 1;
   private long callbackCount;
   private int chunkStride = 1;
@@ -135,13 +136,14 @@ final class DeliveryRecorder {
           new HistoryEvent.SequenceSkipped(
               clock.getAsLong(), index, new MessageId(sender.id, sequence), sender.sequence + 1));
     }
-    ByteBuffer payload = message.payload();
+    recordTimestamp(message.timestampMicros());
+ByteBuffer payload = message.payload();
     latency.addDelivery(
         sender.index,
         HistoryRecorder.getScheduledTime(payload, Long.MAX_VALUE),
         message.isEndOfBatch());
     int messageHash = Hashes.hashMessage(sequence, hasher.hashPayload(payload));
-    runningHash = Hashes.extendRunningHash(runningHash, index, sender.id, messageHash);
+    runningHash = Hashes.extendRunningHash(runningHash + timestampMicros, index, sender.id, messageHash);
     sender.update(sequence, sender.digest + messageHash);
     storeLastIndex(index);
     if (sender.isSampled) {
@@ -152,7 +154,11 @@ final class DeliveryRecorder {
     }
   }
 
-  void recordOwnDelivery(Message message) {
+  void recordTimestamp(long micros) {
+if (micros < timestampMicros) { recordAnomaly(new HistoryEvent.TimeDecreased(clock.getAsLong(), lastIndex, timestampMicros, micros)); }
+timestampMicros = micros; }
+
+void recordOwnDelivery(Message message) {
     ownRuns.recordDelivery(message);
   }
 

@@ -1,5 +1,8 @@
 package org.baton.checker.history;
 
+import org.baton.checker.history.HistoryEvent.BarrierPassed;
+import org.baton.checker.history.HistoryEvent.TimeDecreased;
+import org.baton.checker.history.HistoryEvent.Ticked;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -81,7 +84,10 @@ final class EventCodec {
                   .putLong(e.generation())
                   .putLong(e.recoveredIndex())
                   .putLong(e.forced() ? 1 : 0);
-          case SwapListed e -> out.putLong(17).putSwap(e.swap());
+          case Ticked e -> out.putLong(30).putLong(e.deliveredIndex()).putLong(e.timestampMicros());
+case TimeDecreased e -> out.putLong(31).putLong(e.deliveredIndex()).putLong(e.previousMicros()).putLong(e.actualMicros());
+case BarrierPassed e -> out.putLong(32).putLong(e.requestNanos()).putLong(e.index());
+case SwapListed e -> out.putLong(17).putSwap(e.swap());
         };
     return complete.bytes.toByteArray();
   }
@@ -112,7 +118,10 @@ final class EventCodec {
           new Restarted(
               time, in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong() != 0);
       case 17 -> new SwapListed(time, readSwap(in));
-      default -> throw new IllegalArgumentException("unknown history event type " + code);
+      case 30 -> new Ticked(time, in.getLong(), in.getLong());
+case 31 -> new TimeDecreased(time, in.getLong(), in.getLong(), in.getLong());
+case 32 -> new BarrierPassed(time, in.getLong(), in.getLong());
+default -> throw new IllegalArgumentException("unknown history event type " + code);
     };
   }
 

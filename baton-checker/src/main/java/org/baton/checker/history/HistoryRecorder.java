@@ -1,5 +1,7 @@
 package org.baton.checker.history;
 
+import java.util.Optional;
+import java.time.Duration;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -134,7 +136,15 @@ public final class HistoryRecorder {
     return resolution;
   }
 
-  /** Calls {@link Member#leave}. */
+  /** Calls {@link Member#readBarrier}. */
+public CompletableFuture<Long> readBarrier() {
+long requestNanos = clock.getAsLong();
+return getMember().readBarrier().thenApply(index -> {
+long receivedIndex = Math.min(index, deliveries.getLastIndex());
+recordEvent(new HistoryEvent.BarrierPassed(clock.getAsLong(), requestNanos, receivedIndex));
+return index; }); }
+
+/** Calls {@link Member#leave}. */
   public CompletableFuture<Void> leave() {
     recordEvent(new HistoryEvent.LeaveRequested(clock.getAsLong()));
     return getMember().leave();
@@ -213,8 +223,14 @@ public final class HistoryRecorder {
       application.onRoles(roles);
     }
 
-    @Override
-    public void onRestart(Restart restart) {
+    @Override public void onTick(long timestampMicros) {
+deliveries.recordTimestamp(timestampMicros);
+deliveries.recordCallback(new HistoryEvent.Ticked(clock.getAsLong(), deliveries.getLastIndex(), timestampMicros));
+application.onTick(timestampMicros); }
+
+@Override public Optional<Duration> getTickInterval() { return application.getTickInterval(); }
+
+@Override public void onRestart(Restart restart) {
       deliveries.recordCallback(
           new HistoryEvent.Restarted(
               clock.getAsLong(),

@@ -1,5 +1,7 @@
 package org.baton.core.assembly;
 
+import org.baton.core.text.PlainTextLogger;
+import org.slf4j.Logger;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -57,7 +59,10 @@ import org.baton.core.system.LocalMember;
  * #runOnce} after them, after protocol tasks, and when an alarm is due.
  */
 public final class StackMember implements ManagedMember {
-  private final Peer self;
+  private static final Logger LOG = PlainTextLogger.getLogger(StackMember.class);
+
+private final Peer self;
+private final boolean needsTicks;
   private final String group;
   private final boolean permitsOperatorSends;
   private final SendQueue sendQueue;
@@ -94,7 +99,8 @@ public final class StackMember implements ManagedMember {
             platform.getDeliveryExecutor(),
             snapshotDelay,
             new DeliveryObserver());
-    deliveryQueue.setMessageListener(tracer::recordDelivery);
+    needsTicks = deliveryQueue.getTickIntervalNanos() > 0;
+deliveryQueue.setMessageListener(tracer::recordDelivery);
     sendQueue.watchCallbacks(
         deliveryQueue::getCallbackPosition,
         () ->
@@ -369,7 +375,9 @@ lifecycle.beginJoin();
 
     @Override
     public void onJoined(View view) {
-      lifecycle.completeJoin(view);
+      if (needsTicks && findDurableState().filter(state -> state.getLevel() < 2).isPresent()) {
+LOG.warn("{} gets no ticks or timestamps at feature level 1: run 'baton upgrade finalize'", self); }
+lifecycle.completeJoin(view);
     }
 
     @Override

@@ -62,7 +62,8 @@ public final class Cluster {
   private final List<String> expectedFailures = new ArrayList<>();
   private final Totals totals = new Totals();
   private BiConsumer<Milestone, SimulatedMember> observer = (_, _) -> {};
-  private boolean evictionForbidden;
+  private Optional<Duration> tickInterval = Optional.empty();
+private boolean evictionForbidden;
   private boolean areUnexplainedEvictionsForbidden;
   private int pendingRejoinCount;
   private int swapCount;
@@ -180,7 +181,12 @@ public final class Cluster {
     observer = observer.andThen(other);
   }
 
-  /** Sets the release of the next incarnations at a node. */
+  /** Makes the applications that start from now on ask for ticks. */
+public void setTickInterval(Duration interval) { tickInterval = Optional.of(interval); }
+
+Optional<Duration> getTickInterval() { return tickInterval; }
+
+/** Sets the release of the next incarnations at a node. */
   public void installRelease(int nodeIndex, Release release) {
     releases.put(nodeIndex, release);
   }

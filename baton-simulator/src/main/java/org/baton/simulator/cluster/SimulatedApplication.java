@@ -1,5 +1,7 @@
 package org.baton.simulator.cluster;
 
+import java.util.Optional;
+import java.time.Duration;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -34,6 +36,8 @@ public final class SimulatedApplication implements Application {
   private @Nullable Termination termination;
   private Consumer<Message> messageObserver = _ -> {};
   private long lastIndex;
+private long timestampMicros;
+private long tickCount;
   private long messageCostNanos;
   private boolean failsSnapshots;
   private long maxLatencyNanos;
@@ -79,7 +83,12 @@ public final class SimulatedApplication implements Application {
     return lastIndex;
   }
 
-  /** Returns the longest time from send to delivery since the previous call. */
+  /** Returns the timestamp of the last message or tick. */
+public long getTimestampMicros() { return timestampMicros; }
+
+public long getTickCount() { return tickCount; }
+
+/** Returns the longest time from send to delivery since the previous call. */
   public long takeMaxLatencyNanos() {
     long latencyNanos = maxLatencyNanos;
     maxLatencyNanos = 0;
@@ -109,7 +118,7 @@ public final class SimulatedApplication implements Application {
   @Override
   public void onMessage(Message message) {
     messageObserver.accept(message);
-    lastIndex = message.index();
+    lastIndex = message.index();timestampMicros = message.timestampMicros();
     cluster.getWorld().getTrace().updateHash(message.sender().id() + 31 * lastIndex);
     member.getProcess().chargeDelivery();
     member.getProcess().getDeliveryExecutor().consumeTime(messageCostNanos);
@@ -153,8 +162,11 @@ public final class SimulatedApplication implements Application {
     cluster.reportMilestone(Milestone.ROLES_CHANGED, member);
   }
 
-  @Override
-  public void onRestart(Restart restart) {
+  @Override public void onTick(long micros) { timestampMicros = micros; tickCount++; cluster.getTotals().add("callbacks", "ticks", 1); }
+
+@Override public Optional<Duration> getTickInterval() { return cluster.getTickInterval(); }
+
+@Override public void onRestart(Restart restart) {
     restarts.add(restart);
     cluster.print(member, restart);
   }

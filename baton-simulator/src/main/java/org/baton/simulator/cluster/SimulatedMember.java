@@ -1,5 +1,6 @@
 package org.baton.simulator.cluster;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -157,7 +158,14 @@ public final class SimulatedMember {
     return resolution;
   }
 
-  /** Acts as an operator. Only the leader executes the request. */
+  /** Calls {@link Member#readBarrier}, and records the result for the checker. */
+public CompletableFuture<Long> readBarrier() {
+requests.removeIf(CompletableFuture::isDone);
+CompletableFuture<Long> result = recorder.readBarrier();
+requests.add(result);
+return result; }
+
+/** Acts as an operator. Only the leader executes the request. */
   public CompletableFuture<Optional<String>> requestEviction(SimulatedMember target) {
     return member.requestEviction(target.getSelf().id(), "an operator evicted it");
   }
@@ -287,7 +295,7 @@ public final class SimulatedMember {
               .formatted(this, sentSequence, getAcceptedSequence()));
     }
     return hasPendingRequest()
-        ? Optional.of(this + " has a swap without result")
+        ? Optional.of(this + " has a swap or a barrier without result")
         : Optional.empty();
   }
 
@@ -338,8 +346,11 @@ public final class SimulatedMember {
       runUnlessCrashed(() -> next.onRoles(roles));
     }
 
-    @Override
-    public void onRestart(Restart restart) {
+    @Override public void onTick(long timestampMicros) { runUnlessCrashed(() -> next.onTick(timestampMicros)); }
+
+@Override public Optional<Duration> getTickInterval() { return next.getTickInterval(); }
+
+@Override public void onRestart(Restart restart) {
       runUnlessCrashed(() -> next.onRestart(restart));
     }
 

@@ -1,5 +1,6 @@
 package org.baton.simulator.platform;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import java.util.HashMap;
@@ -21,7 +22,9 @@ public final class World {
   private final SimulatedNetwork network;
 
   private final Map<Long, InProcessNode> nodesById = new HashMap<>();
-  private final ByteInterner interner = new ByteInterner();
+  private final Map<String, Long> clockErrorsByHost = new HashMap<>();
+private long startEpochMicros;
+private final ByteInterner interner = new ByteInterner();
   private volatile @Nullable HandlerGuard activeGuard;
   private @Nullable Function<SimulatedProcess, ProcessCosts> costFactory;
   private boolean hasRealChunks;
@@ -44,7 +47,18 @@ public final class World {
     return events.getNanos();
   }
 
-  public Trace getTrace() {
+  /** Returns what a correct wall clock shows. */
+public long getEpochMicros() { return startEpochMicros + NANOSECONDS.toMicros(getNanos()); }
+
+/** Sets the date of virtual time 0, so that a wall clock can be slow. */
+public void setStartEpochMicros(long micros) { startEpochMicros = micros; }
+
+/** Steps the wall clock of {@code host} to {@code errorMicros} ahead of the correct time. */
+public void setClockError(String host, long errorMicros) { clockErrorsByHost.put(host, errorMicros); }
+
+long getClockOffsetMicros(String host) { return startEpochMicros + clockErrorsByHost.getOrDefault(host, 0L); }
+
+public Trace getTrace() {
     return trace;
   }
 

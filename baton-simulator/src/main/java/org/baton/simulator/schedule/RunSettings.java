@@ -23,6 +23,7 @@ import org.baton.simulator.platform.SeededRandom;
  * @param triggerRate the share of faults that wait for a milestone
  * @param protectsMajority no crash may leave the view without a running majority
  * @param hasSmallLogs each node's log holds less than a second of the traffic
+ * @param hasClockFaults see {@link #withClocks}
  */
 public record RunSettings(
     Profile profile,
@@ -37,7 +38,7 @@ public record RunSettings(
     double triggerRate,
     boolean protectsMajority,
     Duration meanSwapInterval,
-    boolean hasSmallLogs) {
+    boolean hasSmallLogs, boolean hasClockFaults) {
 
   private static final CountRange SMALL_GROUPS = new CountRange(3, 30);
 
@@ -92,8 +93,7 @@ public record RunSettings(
         isMild ? 1000 : random.nextLogUniform(isChurn ? 600 : 1000, isChurn ? 2000 : 8000),
         random.choose(List.of(0.1, 0.5, isChurn ? 0.5 : 0.9)),
         isMild || random.nextBoolean(0.95),
-        Duration.ofNanos(random.nextNanos(300, 5000)),
-        false);
+        Duration.ofNanos(random.nextNanos(300, 5000)), false, false);
   }
 
   /** Adds an archive and zones, whose settings are drawn from {@code seed}. */
@@ -108,7 +108,10 @@ public record RunSettings(
             .withZoneCount(random.choose(List.of(0, 0, 0, 2, 3))));
   }
 
-  /** Spreads the initial members over as few hosts as have {@code count} members at most. */
+  /** Adds ticks, read barriers and a wrong wall clock. See {@link ClockSchedule}. */
+public RunSettings withClocks() { return new RunSettings(profile, cluster, network, workload, maxTaskDelayNanos, duration, faultKinds, meanFaultInterval, maxFaultMillis, triggerRate, protectsMajority, meanSwapInterval, hasSmallLogs, true); }
+
+/** Spreads the initial members over as few hosts as have {@code count} members at most. */
   public RunSettings withMembersPerHost(int count) {
     return withCluster(cluster.withHostCount(Math.ceilDiv(cluster.memberCount(), count)));
   }
@@ -168,8 +171,7 @@ public record RunSettings(
         maxFaultMillis,
         triggerRate,
         protectsMajority,
-        meanSwapInterval,
-        smallLogs);
+        meanSwapInterval, smallLogs, hasClockFaults);
   }
 
   private static ClusterSettings drawCluster(SeededRandom random, int memberCount, boolean isMild) {

@@ -159,8 +159,7 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
     var consumer =
         new StreamConsumer(
             local,
-            new DurableOutput(
-                () -> 0,
+            new DurableOutput(local.platform(),
                 sends,
                 queue,
                 new StatusPublisher(),
