@@ -167,7 +167,7 @@ public record MemberConfig(
         zone);
   }
 
-  private static void requireAddress(String setting, String address) {
+  static void requireAddress(String setting, String address) {
     String port = address.substring(address.lastIndexOf(':') + 1);
     require(
         address.matches("[^\\s/]+:\\d{1,5}") && Integer.parseInt(port) <= 65_535,

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
@@ -72,10 +73,17 @@ abstract class AdminTestBase {
     return CommandResult.execute(command);
   }
 
+  MemberConfig.Builder configureStorage(MemberConfig.Builder builder, String name) {
+    return builder.memoryOnly();
+  }
+
   Member startMember(String name) throws Exception {
+    return startMember(name, builder -> builder);
+  }
+
+  Member startMember(String name, UnaryOperator<MemberConfig.Builder> settings) throws Exception {
     MemberConfig config =
-        MemberConfig.builder(GROUP, "127.0.0.1:0")
-            .memoryOnly()
+        configureStorage(settings.apply(MemberConfig.builder(GROUP, "127.0.0.1:0")), name)
             .name(name)
             .seeds(members.stream().map(member -> member.getSelf().address()).toList())
             .credentials(Credentials.inDirectory(credentials, "member"))

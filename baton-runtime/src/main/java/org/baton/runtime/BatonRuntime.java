@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.baton.api.Application;
@@ -15,6 +16,9 @@ import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
+import org.baton.api.SubscriberConfig;
+import org.baton.api.Subscription;
+import org.baton.api.SubscriptionStart;
 import org.baton.api.SwapRequest;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.member.join.StartMode;
@@ -109,6 +113,16 @@ public final class BatonRuntime implements Baton.Implementation {
         maxLogBytes,
         JarModuleLoader::new,
         (self, platform) -> StackMember.start(self, config, application, platform, mode.get()));
+  }
+
+  @Override
+  public Subscription subscribe(
+      SubscriberConfig config, SubscriptionStart start, Application application) {
+    checkNettyVersion();
+    return new RuntimeSubscription(
+        config,
+        Objects.requireNonNull(start, "start"),
+        Objects.requireNonNull(application, "application"));
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
+import org.baton.api.SubscriberConfig;
 import org.baton.api.SwapRequest;
 import org.baton.core.text.PlainText;
 import org.baton.runtime.admin.AdminClient;
@@ -52,10 +53,7 @@ public abstract class AdminCommand implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     try {
       prepareRequest();
-      AdminClient client =
-          new AdminClient(
-              resolveAddresses(), security.getGroup(), security.getCredentials(Role.OPERATOR));
-      return run(client, client.getStatus());
+      return connectAndRun();
     } catch (UnavailableException e) {
       console.printError("no member accepted the connection: " + e.getMessage());
       return EXIT_UNREACHABLE;
@@ -63,6 +61,19 @@ public abstract class AdminCommand implements Callable<Integer> {
       console.printError(String.valueOf(e.getMessage()));
       return ExitCode.USAGE;
     }
+  }
+
+  int connectAndRun() throws IOException, InterruptedException, UnavailableException {
+    AdminClient client =
+        new AdminClient(
+            resolveAddresses(), security.getGroup(), security.getCredentials(Role.OPERATOR));
+    return run(client, client.getStatus());
+  }
+
+  final SubscriberConfig createSubscriberConfig(String name) throws IOException {
+    List<String> seeds = resolveAddresses();
+    return new SubscriberConfig(
+        security.getGroup(), name, seeds, security.getSubscriberCredentials());
   }
 
   final SwapRequest signRequest(SwapRequest request) {

@@ -114,6 +114,7 @@ record MemberModules(
                     protocolExecutor,
                     deliveryQueue.getBacklog(),
                     output.getMemoryHistory(),
+                    output.getHistoryFeed(),
                     retention,
                     terminator));
 

@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
+import org.baton.api.MessagePosition;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.api.Roles;
@@ -80,6 +81,7 @@ private Consumer<Message> messageListener = _ -> {};
   private volatile boolean running;
   private volatile ActivityListener activityListener = ActivityListener.NONE;
 
+  private volatile MessagePosition origin = MessagePosition.NONE;
   private volatile boolean restored;
   private volatile boolean stopped;
   private boolean isLeaveRequested;
@@ -153,6 +155,11 @@ private Consumer<Message> messageListener = _ -> {};
 
   public long getConsumedIndex() {
     return consumedIndex.getOpaque();
+  }
+
+  @Override
+  public void setOrigin(MessagePosition value) {
+    origin = value;
   }
 
   @Override
@@ -364,6 +371,9 @@ for (int i = 0; i < snapshotRequests.size(); i++) {
     if (slot != null) {
       return () -> consumeSlot(slot);
     }
+    if (backlog.isCacheReadable()) {
+      return backlog::readCachedSlot;
+    }
     if (!backlog.hasGap()) {
       snapshotDelay.reset();
     }
@@ -371,7 +381,7 @@ for (int i = 0; i < snapshotRequests.size(); i++) {
   }
 
   private void consumeSlot(ExecutedSlot slot) {
-    slot.deliverTo(filter, reader);
+    slot.deliverTo(filter, origin, reader);
     backlog.setPosition(new SnapshotPosition(slot.getSlotIndex(), slot.getLastIndex()));
   }
 

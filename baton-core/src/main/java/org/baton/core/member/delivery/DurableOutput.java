@@ -7,6 +7,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 import org.baton.api.ArchiveMember;
 import org.baton.core.member.diagnostics.MessageTap;
+import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.service.DurabilityGate;
@@ -29,6 +30,7 @@ private final ReadBarriers barriers;
   private final List<MessageTap> taps = new CopyOnWriteArrayList<>();
   private final List<ExecutedSlot> slots = new ArrayList<>();
   private final MemoryHistory memoryHistory;
+  private final HistoryFeed historyFeed;
 
   /** The last omitted slot before {@link #slots}, or 0. */
   private long skippedSlot;
@@ -40,8 +42,10 @@ private final ReadBarriers barriers;
       SendQueue sendQueue,
       DeliveryQueue deliveryQueue,
       StatusPublisher status,
-      MemoryHistory memoryHistory) {
+      MemoryHistory memoryHistory,
+      HistoryFeed historyFeed) {
     this.memoryHistory = memoryHistory;
+    this.historyFeed = historyFeed;
     this.sendQueue = sendQueue;
     this.deliveryQueue = deliveryQueue;
     this.status = status;
@@ -57,6 +61,10 @@ this.barriers = new ReadBarriers(platform, status.getBarrierSequence(), delivery
   /** Thread-safe. */
   public MemoryHistory getMemoryHistory() {
     return memoryHistory;
+  }
+
+  public HistoryFeed getHistoryFeed() {
+    return historyFeed;
   }
 
   /** Thread-safe. */
@@ -110,6 +118,7 @@ public ReadBarriers getBarriers() { return barriers; }
     slots.clear();
     skippedSlot = position.slotIndex();
     skippedArchivedSlot = archivedSlot;
+    historyFeed.skipTo(new ArchivePosition(archivedSlot, position.lastIndex()));
     taps.forEach(tap -> tap.skipMessages(status.getOrderedIndex(), position.lastIndex()));
     status.setOrderedIndex(position.lastIndex());
   }
@@ -119,6 +128,7 @@ public ReadBarriers getBarriers() { return barriers; }
     ExecutedSlot slot = entry.slot();
     slots.add(slot);
     memoryHistory.append(previous, entry);
+    historyFeed.append(previous, entry);
     acceptanceMonitor.recordDelivered(slot);
     if (!taps.isEmpty()) {
       taps.forEach(tap -> tap.offerSlot(slot));
@@ -134,5 +144,6 @@ public ReadBarriers getBarriers() { return barriers; }
   @Override
   public void onStateFinal(GroupState state) {
     status.setFinalState(state);
+    historyFeed.setFinalState(state);
   }
 }
