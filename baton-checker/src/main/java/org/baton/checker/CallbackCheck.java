@@ -1,8 +1,7 @@
 package org.baton.checker;
 
-import org.baton.checker.history.HistoryEvent.TimeDecreased;
-import org.baton.checker.history.HistoryEvent.Ticked;
 import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,13 +14,15 @@ import org.baton.checker.history.HistoryEvent.Restarted;
 import org.baton.checker.history.HistoryEvent.Restored;
 import org.baton.checker.history.HistoryEvent.RolesChanged;
 import org.baton.checker.history.HistoryEvent.SwapReported;
+import org.baton.checker.history.HistoryEvent.Ticked;
+import org.baton.checker.history.HistoryEvent.TimeDecreased;
 import org.baton.checker.history.HistoryEvent.ViewInstalled;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that views, roles, swaps, ticks and restarts form one sequence, of which each member gets a
- * contiguous range between the same messages. The range starts exactly where its snapshot ends, in
- * a replay too. Otherwise applications that change their state in these callbacks would diverge.
+ * Checks that views, roles, swaps, ticks and restarts form one sequence, of which each member gets
+ * a contiguous range between the same messages. The range starts exactly where its snapshot ends,
+ * in a replay too. Otherwise applications that change their state in these callbacks would diverge.
  */
 final class CallbackCheck {
   /** A forced restart reuses numbers, so {@code origin} is the last forced generation. */
@@ -60,22 +61,32 @@ final class CallbackCheck {
       }
     }
     lastPositions.forEach(this::requireNoneSkipped);
-checkTime(findings.apply(Invariant.GROUP_TIME)); }
+    checkTime(findings.apply(Invariant.GROUP_TIME));
+  }
 
-/** A member that restores a snapshot cannot compare its first timestamps with earlier ones. */
-private void checkTime(Findings timeFindings) {
-for (Incarnation member : timeline.getMembers()) {
-timeFindings.addChecked(member.getHistory().getDeliveries().getDeliveryCount());
-member.getHistory().getEvents(TimeDecreased.class).forEach(event -> timeFindings.addViolation(member, "got", event));
-}
-Map<Long, Long> lastTicksByOrigin = new HashMap<>();
-for (Position position : references.keySet().stream().sorted(Comparator.comparingLong(Position::number)).toList()) {
-Reference reference = requireNonNull(references.get(position));
-if (reference.callback().invariant() == Invariant.GROUP_TIME && reference.callback().content() instanceof Long micros) {
-Long previous = lastTicksByOrigin.put(position.origin(), micros);
-if (previous != null && previous >= micros) {
-timeFindings.addViolation(reference.member(), "got", reference.callback(), "after tick", previous);
-} } } }
+  /** A member that restores a snapshot cannot compare its first timestamps with earlier ones. */
+  private void checkTime(Findings timeFindings) {
+    for (Incarnation member : timeline.getMembers()) {
+      timeFindings.addChecked(member.getHistory().getDeliveries().getDeliveryCount());
+      member
+          .getHistory()
+          .getEvents(TimeDecreased.class)
+          .forEach(event -> timeFindings.addViolation(member, "got", event));
+    }
+    Map<Long, Long> lastTicksByOrigin = new HashMap<>();
+    for (Position position :
+        references.keySet().stream().sorted(Comparator.comparingLong(Position::number)).toList()) {
+      Reference reference = requireNonNull(references.get(position));
+      if (reference.callback().invariant() == Invariant.GROUP_TIME
+          && reference.callback().content() instanceof Long micros) {
+        Long previous = lastTicksByOrigin.put(position.origin(), micros);
+        if (previous != null && previous >= micros) {
+          timeFindings.addViolation(
+              reference.member(), "got", reference.callback(), "after tick", previous);
+        }
+      }
+    }
+  }
 
   private long findOrigin(long generation) {
     return timeline.getGenerations().findLastForcedGeneration(generation);
@@ -130,8 +141,9 @@ timeFindings.addViolation(reference.member(), "got", reference.callback(), "afte
               "roles",
               List.of(e.coordinatorIds(), e.demotedIds()),
               e.deliveredIndex());
-      case Ticked e -> new Callback(Invariant.GROUP_TIME, "tick", e.timestampMicros(), e.deliveredIndex());
-case SwapReported e ->
+      case Ticked e ->
+          new Callback(Invariant.GROUP_TIME, "tick", e.timestampMicros(), e.deliveredIndex());
+      case SwapReported e ->
           new Callback(Invariant.SWAP_ATOMICITY, "swap", e.swap(), e.deliveredIndex());
       case Restarted e ->
           new Callback(

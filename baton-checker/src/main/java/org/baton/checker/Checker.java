@@ -40,7 +40,10 @@ public final class Checker {
     new OrderCheck(timeline, findings).run();
     new CallbackCheck(timeline, findings).run();
     new SendCheck(timeline, findings).run();
-    RealTimeCheck.checkOrder(timeline, findings.apply(Invariant.REAL_TIME_ORDER), findings.apply(Invariant.READ_BARRIER));
+    RealTimeCheck.checkOrder(
+        timeline,
+        findings.apply(Invariant.REAL_TIME_ORDER),
+        findings.apply(Invariant.READ_BARRIER));
     ReplicatedEventCheck.checkViews(timeline, findings.apply(Invariant.VIRTUAL_SYNCHRONY));
     LeaveCheck.checkLeavers(timeline, findings.apply(Invariant.VIRTUAL_SYNCHRONY));
     new SwapCheck(timeline, findings.apply(Invariant.SWAP_ATOMICITY)).run();

@@ -1,6 +1,5 @@
 package org.baton.checker;
 
-import org.baton.checker.history.HistoryEvent.BarrierPassed;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,10 +7,12 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import org.baton.checker.history.HistoryEvent.BarrierPassed;
 
 /**
- * Checks that a message which was accepted before another was sent has the lower index, and that a read barrier covers all that was accepted or read before it. The indexes
- * come from a message's sender, or else from the members that sampled that sender.
+ * Checks that a message which was accepted before another was sent has the lower index, and that a
+ * read barrier covers all that was accepted or read before it. The indexes come from a message's
+ * sender, or else from the members that sampled that sender.
  */
 final class RealTimeCheck {
   private static final long SEND_TIME_RESOLUTION_NANOS = 1000;
@@ -49,8 +50,8 @@ final class RealTimeCheck {
       RealTimeCheck check = new RealTimeCheck(timeline, findings, sampledIndexes);
       members.forEach(check::collectAcceptances);
       members.forEach(check::checkSends);
-members.forEach(check::collectReads);
-members.forEach(member -> check.checkBarriers(member, barrierFindings));
+      members.forEach(check::collectReads);
+      members.forEach(member -> check.checkBarriers(member, barrierFindings));
     }
   }
 
@@ -93,19 +94,32 @@ members.forEach(member -> check.checkBarriers(member, barrierFindings));
   }
 
   /** A later read must not return an older state. */
-private void collectReads(Incarnation reader) {
-for (BarrierPassed barrier : reader.getHistory().getEvents(BarrierPassed.class)) {
-addAcceptance(barrier.timeNanos(), new Acceptance(reader, 0, barrier.index())); } }
+  private void collectReads(Incarnation reader) {
+    for (BarrierPassed barrier : reader.getHistory().getEvents(BarrierPassed.class)) {
+      addAcceptance(barrier.timeNanos(), new Acceptance(reader, 0, barrier.index()));
+    }
+  }
 
-private void checkBarriers(Incarnation reader, Findings barrierFindings) {
-for (BarrierPassed barrier : reader.getHistory().getEvents(BarrierPassed.class)) {
-barrierFindings.addChecked(1);
-var earlier = highestAcceptances.lowerEntry(barrier.requestNanos() - timeline.getClockErrorNanos());
-if (earlier != null && earlier.getValue().index() > barrier.index()) {
-barrierFindings.addViolation("%s called readBarrier at %s and got index %d, but index %d was accepted or read by %s at %s".formatted(reader, timeline.formatTime(barrier.requestNanos()), barrier.index(), earlier.getValue().index(), earlier.getValue().sender(), timeline.formatTime(earlier.getKey())));
-} } }
+  private void checkBarriers(Incarnation reader, Findings barrierFindings) {
+    for (BarrierPassed barrier : reader.getHistory().getEvents(BarrierPassed.class)) {
+      barrierFindings.addChecked(1);
+      var earlier =
+          highestAcceptances.lowerEntry(barrier.requestNanos() - timeline.getClockErrorNanos());
+      if (earlier != null && earlier.getValue().index() > barrier.index()) {
+        barrierFindings.addViolation(
+            "%s called readBarrier at %s and got index %d, but index %d was accepted or read by %s at %s"
+                .formatted(
+                    reader,
+                    timeline.formatTime(barrier.requestNanos()),
+                    barrier.index(),
+                    earlier.getValue().index(),
+                    earlier.getValue().sender(),
+                    timeline.formatTime(earlier.getKey())));
+      }
+    }
+  }
 
-private void addAcceptance(long timeNanos, Acceptance acceptance) {
+  private void addAcceptance(long timeNanos, Acceptance acceptance) {
     var earlier = highestAcceptances.floorEntry(timeNanos);
     if (earlier == null || earlier.getValue().index() < acceptance.index()) {
       highestAcceptances.put(timeNanos, acceptance);

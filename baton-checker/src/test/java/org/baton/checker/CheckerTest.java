@@ -46,9 +46,10 @@ class CheckerTest extends CheckerTestBase {
     group.logFault(Fault.Kind.HEAL);
     group.select(0, 1).forEach(member -> member.terminate(Termination.Cause.EVICTED));
     group.runTraffic(30_000, 1);
-var _ = rejoined.recorder.readBarrier();
+    var _ = rejoined.recorder.readBarrier();
 
-assertThat(check()).hasSize(Invariant.values().length)
+    assertThat(check())
+        .hasSize(Invariant.values().length)
         .allSatisfy(
             (_, result) -> {
               assertThat(result.violations()).isEmpty();

@@ -64,10 +64,13 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Give the nodes logs so small that paused members read gaps from the history.")
   private boolean gaps;
 
-  @Option(names = "--clocks", description = "Add ticks, read barriers, and a host whose wall clock is wrong and jumps.")
-private boolean clocks;
+  @Option(
+      names = "--clocks",
+      description = "Add ticks, read barriers, and a host whose wall clock is wrong and jumps.")
+  private boolean clocks;
 
-@Option( names = "--overload",
+  @Option(
+      names = "--overload",
       description =
           "Give work a cost, draw bursts and slow hosts, and check goodput and delivery gaps during them. The defaults become 6..60 members, 1 to 10 per host.")
   private boolean overload;
@@ -92,8 +95,11 @@ private boolean clocks;
     if (Stream.of(overload, backlog, gaps).filter(it -> it).count() > 1) {
       throw new IllegalArgumentException("--overload, --backlog and --gaps exclude each other");
     }
-    if (clocks && (overload || marketOpenCase.isPresent())) { throw new IllegalArgumentException("--clocks excludes --overload and --market-open"); }
-if (overload) { seeds.limitThreadsToHeap(
+    if (clocks && (overload || marketOpenCase.isPresent())) {
+      throw new IllegalArgumentException("--clocks excludes --overload and --market-open");
+    }
+    if (overload) {
+      seeds.limitThreadsToHeap(
           OverloadSettings.estimateHeapBytes(memberCounts.map(CountRange::max).orElse(0)));
     }
     if (marketOpenCase.isPresent()) {
@@ -112,7 +118,8 @@ if (overload) { seeds.limitThreadsToHeap(
             "bin/baton simulate"
                 + (archive ? " --archive" : "")
                 + (backlog ? " --backlog" : "")
-                + (gaps ? " --gaps" : "") + (clocks ? " --clocks" : "")
+                + (gaps ? " --gaps" : "")
+                + (clocks ? " --clocks" : "")
                 + (overload ? " --overload" : "")
                 + marketOpenCase.map(name -> " --market-open " + name).orElse("")
                 + members.map(text -> " --members " + text).orElse("")
@@ -144,8 +151,10 @@ if (overload) { seeds.limitThreadsToHeap(
     if (backlog) {
       settings = settings.withBacklog();
     }
-    if (clocks) { settings = settings.withClocks(); }
-if (gaps) {
+    if (clocks) {
+      settings = settings.withClocks();
+    }
+    if (gaps) {
       settings = settings.withGaps();
     }
     return RandomRun.run(seed, archive ? settings.withArchive(seed) : settings, traceOutput);

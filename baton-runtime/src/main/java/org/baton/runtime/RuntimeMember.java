@@ -213,9 +213,13 @@ final class RuntimeMember implements ManagedMember {
     return member.awaitCapacity(payloadBytes, timeout);
   }
 
-  @Override public CompletableFuture<Long> readBarrier() { return member.readBarrier(); }
+  @Override
+  public CompletableFuture<Long> readBarrier() {
+    return member.readBarrier();
+  }
 
-@Override public Resolution resolve(MessageId id) {
+  @Override
+  public Resolution resolve(MessageId id) {
     return member.resolve(id);
   }
 

@@ -23,9 +23,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The checker verifies that all members agree on the time. These tests compare it to the clocks. */
+/**
+ * The checker verifies that all members agree on the time. These tests compare it to the clocks.
+ */
 final class GroupTimeTest {
-  private static final ClusterSettings THREE_HOSTS = RestartScripts.createSettings(6).withHostCount(3);
+  private static final ClusterSettings THREE_HOSTS =
+      RestartScripts.createSettings(6).withHostCount(3);
   private static final Duration SECOND = Duration.ofSeconds(1);
 
   /** From a slot's proposal to its delivery. */
@@ -117,16 +120,19 @@ final class GroupTimeTest {
           for (int index = 0; index < THREE_HOSTS.memberCount(); index++) {
             SimulatedMember previous = cluster.getMembers().get(index);
             cluster.getFaults().leave(previous);
-            Scripts.awaitCondition(cluster, previous.getProcess()::isShutDown, RestartScripts.TIMEOUT);
+            Scripts.awaitCondition(
+                cluster, previous.getProcess()::isShutDown, RestartScripts.TIMEOUT);
             cluster.installRelease(index, Release.CURRENT);
-            Scripts.awaitCondition(cluster, cluster.getFaults().restart(previous)::isActive, RestartScripts.TIMEOUT);
+            Scripts.awaitCondition(
+                cluster, cluster.getFaults().restart(previous)::isActive, RestartScripts.TIMEOUT);
           }
           cluster.getWorkload().stop();
           cluster.runFor(Duration.ofSeconds(2));
           SimulatedMember member = cluster.getMembers().getFirst();
           assertThat(sendAndGetTimestamp(cluster)).isZero();
           assertThat(member.getApplication().getTickCount()).isZero();
-          assertThat(cluster.await(member.readBarrier())).isEqualTo(member.getApplication().getLastIndex());
+          assertThat(cluster.await(member.readBarrier()))
+              .isEqualTo(member.getApplication().getLastIndex());
 
           assertThat(cluster.await(member.requestLevel(2))).isEmpty();
           cluster.runFor(Duration.ofSeconds(2));
@@ -177,23 +183,28 @@ final class GroupTimeTest {
   }
 
   private static void setAllClockErrors(Cluster cluster, long micros) {
-    cluster.getMembers().forEach(it -> cluster.getWorld().setClockError(it.getSelf().host(), micros));
+    cluster
+        .getMembers()
+        .forEach(it -> cluster.getWorld().setClockError(it.getSelf().host(), micros));
   }
 
   private static void assertTimeIsCorrect(Cluster cluster) {
     long sendMicros = cluster.getWorld().getEpochMicros();
-    assertThat(sendAndGetTimestamp(cluster) - sendMicros).isBetween(-SKEW_MICROS - 1000, MAX_DELAY_MICROS);
+    assertThat(sendAndGetTimestamp(cluster) - sendMicros)
+        .isBetween(-SKEW_MICROS - 1000, MAX_DELAY_MICROS);
   }
 
   private static long sendAndGetTimestamp(Cluster cluster) {
     SimulatedMember sender = cluster.listActive().getLast();
     long lastIndex = sender.getApplication().getLastIndex();
     assertThat(sender.send(new byte[16])).isPositive();
-    Scripts.awaitCondition(cluster, () -> sender.getApplication().getLastIndex() > lastIndex, SECOND);
+    Scripts.awaitCondition(
+        cluster, () -> sender.getApplication().getLastIndex() > lastIndex, SECOND);
     return sender.getApplication().getTimestampMicros();
   }
 
-  private static void runScript(ClusterSettings settings, Consumer<Cluster> setUp, Consumer<Cluster> script) {
+  private static void runScript(
+      ClusterSettings settings, Consumer<Cluster> setUp, Consumer<Cluster> script) {
     var outcome =
         new Simulation(1, settings, null)
             .run(

@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checker verifies each barrier's index. */
 final class ReadBarrierTest {
-  private static final ClusterSettings THREE_HOSTS = RestartScripts.createSettings(9).withHostCount(3);
+  private static final ClusterSettings THREE_HOSTS =
+      RestartScripts.createSettings(9).withHostCount(3);
   private static final Duration SECOND = Duration.ofSeconds(1);
 
   @Test
@@ -33,14 +34,17 @@ final class ReadBarrierTest {
           long firstSlot = leader.getStatus().counters().get("executed_slot");
 
           List<CompletableFuture<Long>> barriers =
-              cluster.getMembers().stream().flatMap(it -> Stream.generate(it::readBarrier).limit(100)).toList();
+              cluster.getMembers().stream()
+                  .flatMap(it -> Stream.generate(it::readBarrier).limit(100))
+                  .toList();
           cluster.runFor(Duration.ofMillis(10));
           assertThat(barriers).allMatch(it -> it.getNow(-1L) == lastIndex);
 
           cluster.runFor(Duration.ofMillis(290));
           assertThat(cluster.sumCounter("archive_syncs")).isEqualTo(syncCount);
           // Two for each node, and the checkpoints.
-          assertThat(leader.getStatus().counters().get("executed_slot") - firstSlot).isLessThanOrEqualTo(2 * 3 + 4);
+          assertThat(leader.getStatus().counters().get("executed_slot") - firstSlot)
+              .isLessThanOrEqualTo(2 * 3 + 4);
         });
   }
 
@@ -114,9 +118,11 @@ final class ReadBarrierTest {
         });
   }
 
-  private static void assertFails(Cluster cluster, CompletableFuture<Long> barrier, Refusal reason, Duration timeout) {
+  private static void assertFails(
+      Cluster cluster, CompletableFuture<Long> barrier, Refusal reason, Duration timeout) {
     Scripts.awaitCondition(cluster, barrier::isDone, timeout);
     assertThat(barrier.exceptionNow())
-        .isInstanceOfSatisfying(ReadBarrierException.class, error -> assertThat(error.getReason()).isEqualTo(reason));
+        .isInstanceOfSatisfying(
+            ReadBarrierException.class, error -> assertThat(error.getReason()).isEqualTo(reason));
   }
 }

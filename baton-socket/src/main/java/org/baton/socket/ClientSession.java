@@ -1,6 +1,5 @@
 package org.baton.socket;
 
-import java.util.Optional;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Application;
 import org.baton.api.Member;
@@ -38,7 +38,7 @@ public final class ClientSession implements Application {
   private final SocketChannel channel;
   private final boolean hasState;
   private final int sendBufferBytes;
-private final Optional<Duration> tickInterval;
+  private final Optional<Duration> tickInterval;
   private final ClientProgress progress = new ClientProgress();
   private final FrameWriter output;
   private final SnapshotRequests snapshots;
@@ -51,8 +51,13 @@ private final Optional<Duration> tickInterval;
   /** Callbacks can run before {@link #attach}. They wait for this, so that WELCOME goes first. */
   private final CompletableFuture<Member> attachedMember = new CompletableFuture<>();
 
-  ClientSession(SocketChannel channel, int version, boolean hasState, int sendBufferBytes, Optional<Duration> tickInterval) {
-this.tickInterval = tickInterval;
+  ClientSession(
+      SocketChannel channel,
+      int version,
+      boolean hasState,
+      int sendBufferBytes,
+      Optional<Duration> tickInterval) {
+    this.tickInterval = tickInterval;
     this.output = new FrameWriter(version);
     this.snapshots = new SnapshotRequests(output);
     this.channel = channel;
@@ -120,12 +125,20 @@ this.tickInterval = tickInterval;
     getOutput().addEvent(frame.putLong(restart.recoveredIndex()).putBoolean(restart.forced()));
   }
 
-  @Override public void onTick(long timestampMicros) {
-if (tickInterval.isPresent()) { getOutput().addEvent(new FrameBuilder(FrameType.TICK).putLong(timestampMicros)); } }
+  @Override
+  public void onTick(long timestampMicros) {
+    if (tickInterval.isPresent()) {
+      getOutput().addEvent(new FrameBuilder(FrameType.TICK).putLong(timestampMicros));
+    }
+  }
 
-@Override public Optional<Duration> getTickInterval() { return tickInterval; }
+  @Override
+  public Optional<Duration> getTickInterval() {
+    return tickInterval;
+  }
 
-@Override public boolean hasState() {
+  @Override
+  public boolean hasState() {
     return hasState;
   }
 

@@ -15,7 +15,7 @@ enum FrameType {
   SNAPSHOT_CAPTURED(9),
   RESTORED(10),
   CONSUMED(11),
-READ_BARRIER(12),
+  READ_BARRIER(12),
 
   ERROR(64),
   WELCOME(65),
@@ -31,8 +31,8 @@ READ_BARRIER(12),
   RESTART(75),
   TERMINATED(76),
   CALL_FAILED(77),
-TICK(78),
-BARRIER_PASSED(79);
+  TICK(78),
+  BARRIER_PASSED(79);
 
   private static final FrameType[] VALUES = values();
 

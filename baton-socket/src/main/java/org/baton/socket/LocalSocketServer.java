@@ -1,7 +1,5 @@
 package org.baton.socket;
 
-import org.baton.core.timing.TickInterval;
-import java.util.Optional;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -13,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +22,7 @@ import java.util.concurrent.TimeoutException;
 import jdk.net.ExtendedSocketOptions;
 import org.baton.api.MemberConfig;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.TickInterval;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -156,8 +156,9 @@ public final class LocalSocketServer implements AutoCloseable {
             ErrorCode.WRONG_GROUP, "this member belongs to the group '" + config.group() + "'");
       }
       boolean hasState = hello.getBoolean();
-      Optional<Duration> tickInterval = version > OLDEST_VERSION ? readTickInterval(hello) : Optional.empty();
-hello.requireEnd();
+      Optional<Duration> tickInterval =
+          version > OLDEST_VERSION ? readTickInterval(hello) : Optional.empty();
+      hello.requireEnd();
       return new ClientSession(channel, version, hasState, config.sendBufferBytes(), tickInterval);
     } catch (ProtocolException e) {
       throw new HandshakeException(ErrorCode.PROTOCOL_VIOLATION, e.getMessage());
@@ -167,13 +168,16 @@ hello.requireEnd();
   private static Optional<Duration> readTickInterval(Frame hello) throws ProtocolException {
     int millis = hello.body().hasRemaining() ? hello.getInt() : 0;
     try {
-      return millis == 0 ? Optional.empty() : Optional.of(TickInterval.requireValid(Duration.ofMillis(Integer.toUnsignedLong(millis))));
+      return millis == 0
+          ? Optional.empty()
+          : Optional.of(
+              TickInterval.requireValid(Duration.ofMillis(Integer.toUnsignedLong(millis))));
     } catch (IllegalArgumentException e) {
       throw new ProtocolException(e.getMessage());
     }
   }
 
-/** A Unix domain socket has no read timeout in Java. Closing the channel ends the task. */
+  /** A Unix domain socket has no read timeout in Java. Closing the channel ends the task. */
   private static @Nullable Frame readFirstFrame(SocketChannel channel)
       throws ProtocolException, InterruptedException {
     FutureTask<@Nullable Frame> task =

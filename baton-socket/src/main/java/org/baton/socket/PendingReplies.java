@@ -1,11 +1,11 @@
 package org.baton.socket;
 
-import org.baton.api.ReadBarrierException;
 import java.net.ProtocolException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.baton.api.ReadBarrierException;
 
 /** Answers the calls of a client that wait for the group. Thread-safe. */
 final class PendingReplies {
@@ -43,7 +43,7 @@ final class PendingReplies {
     String code =
         switch (cause) {
           case ReadBarrierException error -> error.getReason().name();
-case IllegalArgumentException _ -> "INVALID_ARGUMENT";
+          case IllegalArgumentException _ -> "INVALID_ARGUMENT";
           default -> "FAILED";
         };
     return new FrameBuilder(FrameType.CALL_FAILED)

@@ -14,7 +14,7 @@ final class RequestHandler {
   private final FrameWriter output;
   private final SnapshotRequests snapshots;
   private final ClientProgress progress;
-private final PendingReplies calls;
+  private final PendingReplies calls;
   private final PipelinedSender sender;
   private long nextSequence = 1;
 
@@ -29,7 +29,8 @@ private final PendingReplies calls;
     this.member = member;
     this.output = output;
     this.snapshots = snapshots;
-    this.progress = progress;this.calls = new PendingReplies(output);
+    this.progress = progress;
+    this.calls = new PendingReplies(output);
     sender =
         member.createPipelinedSender(() -> output.reportAccepted(member.getAcceptedSequence()));
   }
@@ -39,7 +40,7 @@ private final PendingReplies calls;
       case SEND -> onSend(frame);
       case RESOLVE -> onResolve(frame);
       case READ_BARRIER -> onReadBarrier(frame);
-case GET_STATUS -> onGetStatus(frame);
+      case GET_STATUS -> onGetStatus(frame);
       case SNAPSHOT_CHUNK -> snapshots.onChunk(frame);
       case SNAPSHOT_END -> snapshots.onEnd(frame);
       case SNAPSHOT_FAILED -> snapshots.onFailed(frame);
@@ -85,14 +86,19 @@ case GET_STATUS -> onGetStatus(frame);
             .putString(member.resolve(id).name()));
   }
 
-  /** The callbacks have queued their frames before the barrier completes, so the reply follows them. */
-private void onReadBarrier(Frame frame) throws ProtocolException {
-long requestId = frame.getLong();
-frame.requireEnd();
-calls.replyWhenComplete(requestId, member.readBarrier(), index -> new FrameBuilder(FrameType.BARRIER_PASSED).putLong(requestId).putLong(index));
-}
+  /**
+   * The callbacks have queued their frames before the barrier completes, so the reply follows them.
+   */
+  private void onReadBarrier(Frame frame) throws ProtocolException {
+    long requestId = frame.getLong();
+    frame.requireEnd();
+    calls.replyWhenComplete(
+        requestId,
+        member.readBarrier(),
+        index -> new FrameBuilder(FrameType.BARRIER_PASSED).putLong(requestId).putLong(index));
+  }
 
-private void onGetStatus(Frame frame) throws ProtocolException {
+  private void onGetStatus(Frame frame) throws ProtocolException {
     frame.requireEnd();
     MemberStatus status = member.getStatus();
     output.addReply(

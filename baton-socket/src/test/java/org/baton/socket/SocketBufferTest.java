@@ -1,6 +1,5 @@
 package org.baton.socket;
 
-import java.util.Optional;
 import static java.net.StandardProtocolFamily.UNIX;
 import static java.net.StandardSocketOptions.SO_SNDBUF;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** A client that works whenever its input is empty gets one socket buffer for each such step. */
@@ -23,7 +23,11 @@ class SocketBufferTest extends SocketTestBase {
     int defaultBytes = channel.getOption(SO_SNDBUF);
     session =
         new ClientSession(
-            channel, LocalSocketServer.OLDEST_VERSION, true, createConfig().sendBufferBytes(), Optional.empty());
+            channel,
+            LocalSocketServer.OLDEST_VERSION,
+            true,
+            createConfig().sendBufferBytes(),
+            Optional.empty());
     member = addResource(foundGroup(session));
     session.attach(member);
     client.skipTo(FrameType.VIEW);

@@ -80,7 +80,7 @@ final class DeliveryRecorder {
   private Sender[] senderArray = {};
   private long lastIndex;
   private long runningHash;
-private long timestampMicros;
+  private long timestampMicros;
   private long generation = 1;
   private long callbackCount;
   private int chunkStride = 1;
@@ -137,13 +137,14 @@ private long timestampMicros;
               clock.getAsLong(), index, new MessageId(sender.id, sequence), sender.sequence + 1));
     }
     recordTimestamp(message.timestampMicros());
-ByteBuffer payload = message.payload();
+    ByteBuffer payload = message.payload();
     latency.addDelivery(
         sender.index,
         HistoryRecorder.getScheduledTime(payload, Long.MAX_VALUE),
         message.isEndOfBatch());
     int messageHash = Hashes.hashMessage(sequence, hasher.hashPayload(payload));
-    runningHash = Hashes.extendRunningHash(runningHash + timestampMicros, index, sender.id, messageHash);
+    runningHash =
+        Hashes.extendRunningHash(runningHash + timestampMicros, index, sender.id, messageHash);
     sender.update(sequence, sender.digest + messageHash);
     storeLastIndex(index);
     if (sender.isSampled) {
@@ -155,10 +156,14 @@ ByteBuffer payload = message.payload();
   }
 
   void recordTimestamp(long micros) {
-if (micros < timestampMicros) { recordAnomaly(new HistoryEvent.TimeDecreased(clock.getAsLong(), lastIndex, timestampMicros, micros)); }
-timestampMicros = micros; }
+    if (micros < timestampMicros) {
+      recordAnomaly(
+          new HistoryEvent.TimeDecreased(clock.getAsLong(), lastIndex, timestampMicros, micros));
+    }
+    timestampMicros = micros;
+  }
 
-void recordOwnDelivery(Message message) {
+  void recordOwnDelivery(Message message) {
     ownRuns.recordDelivery(message);
   }
 

@@ -1,8 +1,5 @@
 package org.baton.checker.history;
 
-import org.baton.checker.history.HistoryEvent.BarrierPassed;
-import org.baton.checker.history.HistoryEvent.TimeDecreased;
-import org.baton.checker.history.HistoryEvent.Ticked;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +15,7 @@ import org.baton.api.ModuleSpec;
 import org.baton.api.Resolution;
 import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
+import org.baton.checker.history.HistoryEvent.BarrierPassed;
 import org.baton.checker.history.HistoryEvent.Finished;
 import org.baton.checker.history.HistoryEvent.Identified;
 import org.baton.checker.history.HistoryEvent.IndexSkipped;
@@ -34,6 +32,8 @@ import org.baton.checker.history.HistoryEvent.SwapReported;
 import org.baton.checker.history.HistoryEvent.SwapRequested;
 import org.baton.checker.history.HistoryEvent.SwapReturned;
 import org.baton.checker.history.HistoryEvent.Terminated;
+import org.baton.checker.history.HistoryEvent.Ticked;
+import org.baton.checker.history.HistoryEvent.TimeDecreased;
 import org.baton.checker.history.HistoryEvent.ViewInstalled;
 
 /** The binary form of {@link HistoryEvent}: time, type code, then the fields in order. */
@@ -85,9 +85,13 @@ final class EventCodec {
                   .putLong(e.recoveredIndex())
                   .putLong(e.forced() ? 1 : 0);
           case Ticked e -> out.putLong(30).putLong(e.deliveredIndex()).putLong(e.timestampMicros());
-case TimeDecreased e -> out.putLong(31).putLong(e.deliveredIndex()).putLong(e.previousMicros()).putLong(e.actualMicros());
-case BarrierPassed e -> out.putLong(32).putLong(e.requestNanos()).putLong(e.index());
-case SwapListed e -> out.putLong(17).putSwap(e.swap());
+          case TimeDecreased e ->
+              out.putLong(31)
+                  .putLong(e.deliveredIndex())
+                  .putLong(e.previousMicros())
+                  .putLong(e.actualMicros());
+          case BarrierPassed e -> out.putLong(32).putLong(e.requestNanos()).putLong(e.index());
+          case SwapListed e -> out.putLong(17).putSwap(e.swap());
         };
     return complete.bytes.toByteArray();
   }
@@ -119,9 +123,9 @@ case SwapListed e -> out.putLong(17).putSwap(e.swap());
               time, in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong() != 0);
       case 17 -> new SwapListed(time, readSwap(in));
       case 30 -> new Ticked(time, in.getLong(), in.getLong());
-case 31 -> new TimeDecreased(time, in.getLong(), in.getLong(), in.getLong());
-case 32 -> new BarrierPassed(time, in.getLong(), in.getLong());
-default -> throw new IllegalArgumentException("unknown history event type " + code);
+      case 31 -> new TimeDecreased(time, in.getLong(), in.getLong(), in.getLong());
+      case 32 -> new BarrierPassed(time, in.getLong(), in.getLong());
+      default -> throw new IllegalArgumentException("unknown history event type " + code);
     };
   }
 

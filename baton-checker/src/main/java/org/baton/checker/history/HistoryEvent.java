@@ -66,15 +66,21 @@ public sealed interface HistoryEvent {
   record Resolved(long timeNanos, MessageId id, Resolution resolution) implements HistoryEvent {}
 
   /** {@code deliveredIndex} is the member's own last index at the callback. */
-record Ticked(long timeNanos, long deliveredIndex, long timestampMicros) implements HistoryEvent {}
+  record Ticked(long timeNanos, long deliveredIndex, long timestampMicros)
+      implements HistoryEvent {}
 
-/** A message or tick after {@code deliveredIndex} had a lower timestamp than the one before it. */
-record TimeDecreased(long timeNanos, long deliveredIndex, long previousMicros, long actualMicros) implements HistoryEvent {}
+  /**
+   * A message or tick after {@code deliveredIndex} had a lower timestamp than the one before it.
+   */
+  record TimeDecreased(long timeNanos, long deliveredIndex, long previousMicros, long actualMicros)
+      implements HistoryEvent {}
 
-/** A read barrier of {@code requestNanos} has completed, and the application had {@code index}. */
-record BarrierPassed(long timeNanos, long requestNanos, long index) implements HistoryEvent {}
+  /**
+   * A read barrier of {@code requestNanos} has completed, and the application had {@code index}.
+   */
+  record BarrierPassed(long timeNanos, long requestNanos, long index) implements HistoryEvent {}
 
-record LeaveRequested(long timeNanos) implements HistoryEvent {}
+  record LeaveRequested(long timeNanos) implements HistoryEvent {}
 
   record Terminated(long timeNanos, Termination termination) implements HistoryEvent {}
 

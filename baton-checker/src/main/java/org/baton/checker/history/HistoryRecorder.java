@@ -1,13 +1,13 @@
 package org.baton.checker.history;
 
-import java.util.Optional;
-import java.time.Duration;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.HdrHistogram.Histogram;
@@ -137,14 +137,20 @@ public final class HistoryRecorder {
   }
 
   /** Calls {@link Member#readBarrier}. */
-public CompletableFuture<Long> readBarrier() {
-long requestNanos = clock.getAsLong();
-return getMember().readBarrier().thenApply(index -> {
-long receivedIndex = Math.min(index, deliveries.getLastIndex());
-recordEvent(new HistoryEvent.BarrierPassed(clock.getAsLong(), requestNanos, receivedIndex));
-return index; }); }
+  public CompletableFuture<Long> readBarrier() {
+    long requestNanos = clock.getAsLong();
+    return getMember()
+        .readBarrier()
+        .thenApply(
+            index -> {
+              long receivedIndex = Math.min(index, deliveries.getLastIndex());
+              recordEvent(
+                  new HistoryEvent.BarrierPassed(clock.getAsLong(), requestNanos, receivedIndex));
+              return index;
+            });
+  }
 
-/** Calls {@link Member#leave}. */
+  /** Calls {@link Member#leave}. */
   public CompletableFuture<Void> leave() {
     recordEvent(new HistoryEvent.LeaveRequested(clock.getAsLong()));
     return getMember().leave();
@@ -223,14 +229,21 @@ return index; }); }
       application.onRoles(roles);
     }
 
-    @Override public void onTick(long timestampMicros) {
-deliveries.recordTimestamp(timestampMicros);
-deliveries.recordCallback(new HistoryEvent.Ticked(clock.getAsLong(), deliveries.getLastIndex(), timestampMicros));
-application.onTick(timestampMicros); }
+    @Override
+    public void onTick(long timestampMicros) {
+      deliveries.recordTimestamp(timestampMicros);
+      deliveries.recordCallback(
+          new HistoryEvent.Ticked(clock.getAsLong(), deliveries.getLastIndex(), timestampMicros));
+      application.onTick(timestampMicros);
+    }
 
-@Override public Optional<Duration> getTickInterval() { return application.getTickInterval(); }
+    @Override
+    public Optional<Duration> getTickInterval() {
+      return application.getTickInterval();
+    }
 
-@Override public void onRestart(Restart restart) {
+    @Override
+    public void onRestart(Restart restart) {
       deliveries.recordCallback(
           new HistoryEvent.Restarted(
               clock.getAsLong(),

@@ -1,6 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.node.execution.BarrierBatcher;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.node.block.BlockStoreModule;
 import org.baton.core.node.durability.DurabilityModule;
+import org.baton.core.node.execution.BarrierBatcher;
 import org.baton.core.node.execution.DeliveryModule;
 import org.baton.core.node.execution.OutboxModule;
 import org.baton.core.node.failover.FailoverModule;
@@ -116,9 +116,13 @@ public final class NodeStack {
     replicatedLog =
         stack.install(FixedModule.LOG, context -> new ReplicatedLog(context, local, hashes));
     delivery =
-        stack.install(FixedModule.DELIVERY, context -> {
-context.subscribe(Group.SERVICE, new BarrierBatcher(context, self.id(), address.term()));
-return new DeliveryModule(context, local, hashes);});
+        stack.install(
+            FixedModule.DELIVERY,
+            context -> {
+              context.subscribe(
+                  Group.SERVICE, new BarrierBatcher(context, self.id(), address.term()));
+              return new DeliveryModule(context, local, hashes);
+            });
     outbox =
         stack.install(
             FixedModule.OUTBOX, context -> new OutboxModule(context, local, delegate.sends()));

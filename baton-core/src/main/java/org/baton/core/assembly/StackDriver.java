@@ -1,6 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.member.delivery.ReadBarriers;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import org.baton.api.Termination;
 import org.baton.core.member.attachment.MemberPort;
 import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.delivery.DurableOutput;
+import org.baton.core.member.delivery.ReadBarriers;
 import org.baton.core.member.delivery.StatusPublisher;
 import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.member.history.HistoryFeed;
@@ -22,7 +22,6 @@ import org.baton.core.platform.Network;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.MemberReport;
 import org.baton.core.service.NodeRequest;
-import org.baton.core.state.Command;
 import org.baton.core.state.Removal;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.ProtocolStack;
@@ -78,8 +77,9 @@ final class StackDriver implements Network.Receiver {
     Executor protocolExecutor = lifecycle::executeOnProtocolThread;
     this.swapRequests = new SwapRequests(local, protocolExecutor, modules);
     this.pendingCalls = new PendingCalls(protocolExecutor);
-status.getBarrierSequence().setListener(() -> protocolExecutor.execute(this::submitBarrier));
-lifecycle.runAfterTermination(error -> output.getBarriers().markTerminated(String.valueOf(error.getMessage())));
+    status.getBarrierSequence().setListener(() -> protocolExecutor.execute(this::submitBarrier));
+    lifecycle.runAfterTermination(
+        error -> output.getBarriers().markTerminated(String.valueOf(error.getMessage())));
   }
 
   MemberModules getModules() {
@@ -94,9 +94,11 @@ lifecycle.runAfterTermination(error -> output.getBarriers().markTerminated(Strin
     return output;
   }
 
-  ReadBarriers getBarriers() { return output.getBarriers(); }
+  ReadBarriers getBarriers() {
+    return output.getBarriers();
+  }
 
-SwapRequests getSwapRequests() {
+  SwapRequests getSwapRequests() {
     return swapRequests;
   }
 
@@ -260,7 +262,9 @@ SwapRequests getSwapRequests() {
           modules.restart().getStatus(),
           collectCounters(),
           nowNanos);
-      if (status.getBarrierSequence().isPending()) { lifecycle.executeOnProtocolThread(this::submitBarrier); }
+      if (status.getBarrierSequence().isPending()) {
+        lifecycle.executeOnProtocolThread(this::submitBarrier);
+      }
     }
     consumer.endBatch();
 
@@ -269,7 +273,11 @@ SwapRequests getSwapRequests() {
     }
   }
 
-  private void submitBarrier() { modules.node().submit(new NodeRequest.RequestBarrier(status.getBarrierSequence().beginSubmission())); }
+  private void submitBarrier() {
+    modules
+        .node()
+        .submit(new NodeRequest.RequestBarrier(status.getBarrierSequence().beginSubmission()));
+  }
 
   private Map<String, Long> collectCounters() {
     Optional<NodeStack> node = delegation.findNode();

@@ -1,7 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.text.PlainTextLogger;
-import org.slf4j.Logger;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -52,6 +50,8 @@ import org.baton.core.state.Setting;
 import org.baton.core.state.Zones;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.slf4j.Logger;
 
 /**
  * A member on a {@link Platform}. The simulator and the real runtime both run this class.
@@ -62,8 +62,8 @@ import org.baton.core.system.LocalMember;
 public final class StackMember implements ManagedMember {
   private static final Logger LOG = PlainTextLogger.getLogger(StackMember.class);
 
-private final Peer self;
-private final boolean needsTicks;
+  private final Peer self;
+  private final boolean needsTicks;
   private final String group;
   private final boolean permitsOperatorSends;
   private final SendQueue sendQueue;
@@ -101,7 +101,7 @@ private final boolean needsTicks;
             snapshotDelay,
             new DeliveryObserver());
     needsTicks = deliveryQueue.getTickIntervalNanos() > 0;
-deliveryQueue.setMessageListener(tracer::recordDelivery);
+    deliveryQueue.setMessageListener(tracer::recordDelivery);
     sendQueue.watchCallbacks(
         deliveryQueue::getCallbackPosition,
         () ->
@@ -221,9 +221,13 @@ deliveryQueue.setMessageListener(tracer::recordDelivery);
     return sendQueue.awaitCapacity(payloadBytes, timeout);
   }
 
-  @Override public CompletableFuture<Long> readBarrier() { return driver.getBarriers().requestRead(); }
+  @Override
+  public CompletableFuture<Long> readBarrier() {
+    return driver.getBarriers().requestRead();
+  }
 
-@Override public Resolution resolve(MessageId id) {
+  @Override
+  public Resolution resolve(MessageId id) {
     boolean accepted = id.senderId() == self.id() && id.sequence() <= getAcceptedSequence();
     return accepted ? Resolution.DELIVERED : driver.getStatusPublisher().getResolver().resolve(id);
   }
@@ -375,14 +379,17 @@ deliveryQueue.setMessageListener(tracer::recordDelivery);
     @Override
     public void onJoining() {
       driver.getBarriers().markJoined();
-lifecycle.beginJoin();
+      lifecycle.beginJoin();
     }
 
     @Override
     public void onJoined(View view) {
       if (needsTicks && findDurableState().filter(state -> state.getLevel() < 2).isPresent()) {
-LOG.warn("{} gets no ticks or timestamps at feature level 1: run 'baton upgrade finalize'", self); }
-lifecycle.completeJoin(view);
+        LOG.warn(
+            "{} gets no ticks or timestamps at feature level 1: run 'baton upgrade finalize'",
+            self);
+      }
+      lifecycle.completeJoin(view);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package org.baton.core.service;
 
-import org.baton.spi.codec.Since;
 import java.util.Map;
 import org.baton.api.Peer;
 import org.baton.core.latency.RecentLatency;
@@ -8,6 +7,7 @@ import org.baton.core.latency.Stage;
 import org.baton.core.state.Command;
 import org.baton.core.state.Joiner;
 import org.baton.core.state.SyncReport;
+import org.baton.spi.codec.Since;
 
 /** A message from a member to its node. It may be lost, so its sender repeats it. */
 public sealed interface NodeRequest {
@@ -15,9 +15,10 @@ public sealed interface NodeRequest {
   record Submit(Command command) implements NodeRequest {}
 
   /** Asks for a {@link StreamRecord.BarrierExecuted} with {@code sequence}. */
-@Since(2) record RequestBarrier(long sequence) implements NodeRequest {}
+  @Since(2)
+  record RequestBarrier(long sequence) implements NodeRequest {}
 
-/** The member's archive has changed, or a heartbeat interval has passed. */
+  /** The member's archive has changed, or a heartbeat interval has passed. */
   record ReportSync(SyncReport report) implements NodeRequest {}
 
   /** The member's latencies in the last few seconds. */

@@ -1,6 +1,5 @@
 package org.baton.core.service;
 
-import org.baton.spi.codec.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +13,7 @@ import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Removal;
 import org.baton.spi.codec.Codec;
+import org.baton.spi.codec.Since;
 
 /** What a node tells its members, who all receive the same records in the same order. */
 public sealed interface StreamRecord {
@@ -90,8 +90,10 @@ public sealed interface StreamRecord {
   /** The node cannot continue under any delegate, and its members fail. */
   record Failed(String detail) implements Notice {}
 
-  /** The executed slot {@code slotIndex} was proposed after a member had requested {@code barrier}. */
-record BarrierExecuted(Command.Barrier barrier, @Since(2) long slotIndex) implements Notice {}
+  /**
+   * The executed slot {@code slotIndex} was proposed after a member had requested {@code barrier}.
+   */
+  record BarrierExecuted(Command.Barrier barrier, @Since(2) long slotIndex) implements Notice {}
 
   /** The preceding slot contains a {@link Command.MarkRecord}. */
   record MarkerRequested(long revision) implements Notice {}

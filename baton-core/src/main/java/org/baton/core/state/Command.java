@@ -255,8 +255,8 @@ public sealed interface Command {
   record RecordZone(long nodeId, long term, String zone) implements Command {}
 
   /**
-   * Changes nothing. A node that executes its own barrier has executed every slot that was
-   * decided before it chose {@code sequence}.
+   * Changes nothing. A node that executes its own barrier has executed every slot that was decided
+   * before it chose {@code sequence}.
    */
   record Barrier(long memberId, long sequence) implements Command {}
 

@@ -63,7 +63,7 @@ public final class Cluster {
   private final Totals totals = new Totals();
   private BiConsumer<Milestone, SimulatedMember> observer = (_, _) -> {};
   private Optional<Duration> tickInterval = Optional.empty();
-private boolean evictionForbidden;
+  private boolean evictionForbidden;
   private boolean areUnexplainedEvictionsForbidden;
   private int pendingRejoinCount;
   private int swapCount;
@@ -182,11 +182,15 @@ private boolean evictionForbidden;
   }
 
   /** Makes the applications that start from now on ask for ticks. */
-public void setTickInterval(Duration interval) { tickInterval = Optional.of(interval); }
+  public void setTickInterval(Duration interval) {
+    tickInterval = Optional.of(interval);
+  }
 
-Optional<Duration> getTickInterval() { return tickInterval; }
+  Optional<Duration> getTickInterval() {
+    return tickInterval;
+  }
 
-/** Sets the release of the next incarnations at a node. */
+  /** Sets the release of the next incarnations at a node. */
   public void installRelease(int nodeIndex, Release release) {
     releases.put(nodeIndex, release);
   }

@@ -1,14 +1,14 @@
 package org.baton.simulator.cluster;
 
-import java.util.Optional;
-import java.time.Duration;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
@@ -36,8 +36,8 @@ public final class SimulatedApplication implements Application {
   private @Nullable Termination termination;
   private Consumer<Message> messageObserver = _ -> {};
   private long lastIndex;
-private long timestampMicros;
-private long tickCount;
+  private long timestampMicros;
+  private long tickCount;
   private long messageCostNanos;
   private boolean failsSnapshots;
   private long maxLatencyNanos;
@@ -84,11 +84,15 @@ private long tickCount;
   }
 
   /** Returns the timestamp of the last message or tick. */
-public long getTimestampMicros() { return timestampMicros; }
+  public long getTimestampMicros() {
+    return timestampMicros;
+  }
 
-public long getTickCount() { return tickCount; }
+  public long getTickCount() {
+    return tickCount;
+  }
 
-/** Returns the longest time from send to delivery since the previous call. */
+  /** Returns the longest time from send to delivery since the previous call. */
   public long takeMaxLatencyNanos() {
     long latencyNanos = maxLatencyNanos;
     maxLatencyNanos = 0;
@@ -118,7 +122,8 @@ public long getTickCount() { return tickCount; }
   @Override
   public void onMessage(Message message) {
     messageObserver.accept(message);
-    lastIndex = message.index();timestampMicros = message.timestampMicros();
+    lastIndex = message.index();
+    timestampMicros = message.timestampMicros();
     cluster.getWorld().getTrace().updateHash(message.sender().id() + 31 * lastIndex);
     member.getProcess().chargeDelivery();
     member.getProcess().getDeliveryExecutor().consumeTime(messageCostNanos);
@@ -162,11 +167,20 @@ public long getTickCount() { return tickCount; }
     cluster.reportMilestone(Milestone.ROLES_CHANGED, member);
   }
 
-  @Override public void onTick(long micros) { timestampMicros = micros; tickCount++; cluster.getTotals().add("callbacks", "ticks", 1); }
+  @Override
+  public void onTick(long micros) {
+    timestampMicros = micros;
+    tickCount++;
+    cluster.getTotals().add("callbacks", "ticks", 1);
+  }
 
-@Override public Optional<Duration> getTickInterval() { return cluster.getTickInterval(); }
+  @Override
+  public Optional<Duration> getTickInterval() {
+    return cluster.getTickInterval();
+  }
 
-@Override public void onRestart(Restart restart) {
+  @Override
+  public void onRestart(Restart restart) {
     restarts.add(restart);
     cluster.print(member, restart);
   }

@@ -1,9 +1,9 @@
 package org.baton.simulator.cluster;
 
-import java.time.Duration;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -159,13 +159,14 @@ public final class SimulatedMember {
   }
 
   /** Calls {@link Member#readBarrier}, and records the result for the checker. */
-public CompletableFuture<Long> readBarrier() {
-requests.removeIf(CompletableFuture::isDone);
-CompletableFuture<Long> result = recorder.readBarrier();
-requests.add(result);
-return result; }
+  public CompletableFuture<Long> readBarrier() {
+    requests.removeIf(CompletableFuture::isDone);
+    CompletableFuture<Long> result = recorder.readBarrier();
+    requests.add(result);
+    return result;
+  }
 
-/** Acts as an operator. Only the leader executes the request. */
+  /** Acts as an operator. Only the leader executes the request. */
   public CompletableFuture<Optional<String>> requestEviction(SimulatedMember target) {
     return member.requestEviction(target.getSelf().id(), "an operator evicted it");
   }
@@ -346,11 +347,18 @@ return result; }
       runUnlessCrashed(() -> next.onRoles(roles));
     }
 
-    @Override public void onTick(long timestampMicros) { runUnlessCrashed(() -> next.onTick(timestampMicros)); }
+    @Override
+    public void onTick(long timestampMicros) {
+      runUnlessCrashed(() -> next.onTick(timestampMicros));
+    }
 
-@Override public Optional<Duration> getTickInterval() { return next.getTickInterval(); }
+    @Override
+    public Optional<Duration> getTickInterval() {
+      return next.getTickInterval();
+    }
 
-@Override public void onRestart(Restart restart) {
+    @Override
+    public void onRestart(Restart restart) {
       runUnlessCrashed(() -> next.onRestart(restart));
     }
 

@@ -441,7 +441,8 @@ public final class SimulatedProcess implements Platform, Network {
   @Override
   public long getEpochMicros() {
     return NANOSECONDS.toMicros(nanoTime() - clockOriginNanos)
-        + Math.floorMod(clockOriginNanos, 100) + world.getClockOffsetMicros(getSelf().host());
+        + Math.floorMod(clockOriginNanos, 100)
+        + world.getClockOffsetMicros(getSelf().host());
   }
 
   @Override

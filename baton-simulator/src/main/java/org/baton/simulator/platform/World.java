@@ -1,7 +1,7 @@
 package org.baton.simulator.platform;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -23,8 +23,8 @@ public final class World {
 
   private final Map<Long, InProcessNode> nodesById = new HashMap<>();
   private final Map<String, Long> clockErrorsByHost = new HashMap<>();
-private long startEpochMicros;
-private final ByteInterner interner = new ByteInterner();
+  private long startEpochMicros;
+  private final ByteInterner interner = new ByteInterner();
   private volatile @Nullable HandlerGuard activeGuard;
   private @Nullable Function<SimulatedProcess, ProcessCosts> costFactory;
   private boolean hasRealChunks;
@@ -48,17 +48,25 @@ private final ByteInterner interner = new ByteInterner();
   }
 
   /** Returns what a correct wall clock shows. */
-public long getEpochMicros() { return startEpochMicros + NANOSECONDS.toMicros(getNanos()); }
+  public long getEpochMicros() {
+    return startEpochMicros + NANOSECONDS.toMicros(getNanos());
+  }
 
-/** Sets the date of virtual time 0, so that a wall clock can be slow. */
-public void setStartEpochMicros(long micros) { startEpochMicros = micros; }
+  /** Sets the date of virtual time 0, so that a wall clock can be slow. */
+  public void setStartEpochMicros(long micros) {
+    startEpochMicros = micros;
+  }
 
-/** Steps the wall clock of {@code host} to {@code errorMicros} ahead of the correct time. */
-public void setClockError(String host, long errorMicros) { clockErrorsByHost.put(host, errorMicros); }
+  /** Steps the wall clock of {@code host} to {@code errorMicros} ahead of the correct time. */
+  public void setClockError(String host, long errorMicros) {
+    clockErrorsByHost.put(host, errorMicros);
+  }
 
-long getClockOffsetMicros(String host) { return startEpochMicros + clockErrorsByHost.getOrDefault(host, 0L); }
+  long getClockOffsetMicros(String host) {
+    return startEpochMicros + clockErrorsByHost.getOrDefault(host, 0L);
+  }
 
-public Trace getTrace() {
+  public Trace getTrace() {
     return trace;
   }
 

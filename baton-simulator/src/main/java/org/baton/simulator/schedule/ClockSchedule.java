@@ -1,6 +1,5 @@
 package org.baton.simulator.schedule;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -14,6 +13,7 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.World;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes applications ask for ticks and call read barriers, while the wall clock of one host jumps.
@@ -27,15 +27,15 @@ final class ClockSchedule {
   private static final long TOLERANCE_MICROS = MILLISECONDS.toMicros(1);
 
   /** A run ends only at a time when no barrier is pending. */
-private static final long BARRIER_END_NANOS = SECONDS.toNanos(40);
+  private static final long BARRIER_END_NANOS = SECONDS.toNanos(40);
 
   private final Cluster cluster;
   private final World world;
   private final SeededRandom random;
   private final RunSettings settings;
   private final boolean needsTwoDisks;
-private final long firstStepNanos;
-private String wrongHost = "";
+  private final long firstStepNanos;
+  private String wrongHost = "";
   private boolean isBoundChecked = true;
 
   ClockSchedule(Cluster cluster, long seed, RunSettings settings) {
@@ -43,9 +43,10 @@ private String wrongHost = "";
     this.world = cluster.getWorld();
     this.random = new SeededRandom(seed * 31);
     this.settings = settings;
-this.needsTwoDisks = settings.cluster().archive().filter(it -> it.memberCount() != 1).isPresent();
-// Otherwise a lone founder delivers ticks, and has only its own clock.
-this.firstStepNanos = needsTwoDisks ? 0 : SECONDS.toNanos(2);
+    this.needsTwoDisks =
+        settings.cluster().archive().filter(it -> it.memberCount() != 1).isPresent();
+    // Otherwise a lone founder delivers ticks, and has only its own clock.
+    this.firstStepNanos = needsTwoDisks ? 0 : SECONDS.toNanos(2);
   }
 
   /** Precedes the founding. */
@@ -90,7 +91,9 @@ this.firstStepNanos = needsTwoDisks ? 0 : SECONDS.toNanos(2);
   /** The bound needs a second host in each view that can deliver. */
   private void checkBound(SimulatedMember member) {
     List<Peer> view = member.getApplication().getView().members();
-    if (world.getNanos() >= firstStepNanos && view.size() >= (needsTwoDisks ? 2 : 1) && view.stream().allMatch(it -> it.host().equals(wrongHost))) {
+    if (world.getNanos() >= firstStepNanos
+        && view.size() >= (needsTwoDisks ? 2 : 1)
+        && view.stream().allMatch(it -> it.host().equals(wrongHost))) {
       isBoundChecked = false;
     }
     long aheadMicros = member.getApplication().getTimestampMicros() - world.getEpochMicros();
@@ -98,7 +101,8 @@ this.firstStepNanos = needsTwoDisks ? 0 : SECONDS.toNanos(2);
       isBoundChecked = false;
       cluster.reportViolation(
           Invariant.GROUP_TIME.getKey(),
-          "%s got a timestamp %d microseconds ahead of the correct clocks".formatted(member, aheadMicros));
+          "%s got a timestamp %d microseconds ahead of the correct clocks"
+              .formatted(member, aheadMicros));
     }
   }
 }

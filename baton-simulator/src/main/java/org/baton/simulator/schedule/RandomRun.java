@@ -48,8 +48,10 @@ public final class RandomRun {
         .run(
             cluster -> {
               drawLogSizes(cluster.getWorld(), seed, settings.workload());
-              if (settings.hasClockFaults()) { new ClockSchedule(cluster, seed, settings).start(); }
-cluster.startInitialMembers();
+              if (settings.hasClockFaults()) {
+                new ClockSchedule(cluster, seed, settings).start();
+              }
+              cluster.startInitialMembers();
             },
             cluster -> {
               if (seed % 2 != 0) {

@@ -38,7 +38,8 @@ public record RunSettings(
     double triggerRate,
     boolean protectsMajority,
     Duration meanSwapInterval,
-    boolean hasSmallLogs, boolean hasClockFaults) {
+    boolean hasSmallLogs,
+    boolean hasClockFaults) {
 
   private static final CountRange SMALL_GROUPS = new CountRange(3, 30);
 
@@ -93,7 +94,9 @@ public record RunSettings(
         isMild ? 1000 : random.nextLogUniform(isChurn ? 600 : 1000, isChurn ? 2000 : 8000),
         random.choose(List.of(0.1, 0.5, isChurn ? 0.5 : 0.9)),
         isMild || random.nextBoolean(0.95),
-        Duration.ofNanos(random.nextNanos(300, 5000)), false, false);
+        Duration.ofNanos(random.nextNanos(300, 5000)),
+        false,
+        false);
   }
 
   /** Adds an archive and zones, whose settings are drawn from {@code seed}. */
@@ -109,9 +112,25 @@ public record RunSettings(
   }
 
   /** Adds ticks, read barriers and a wrong wall clock. See {@link ClockSchedule}. */
-public RunSettings withClocks() { return new RunSettings(profile, cluster, network, workload, maxTaskDelayNanos, duration, faultKinds, meanFaultInterval, maxFaultMillis, triggerRate, protectsMajority, meanSwapInterval, hasSmallLogs, true); }
+  public RunSettings withClocks() {
+    return new RunSettings(
+        profile,
+        cluster,
+        network,
+        workload,
+        maxTaskDelayNanos,
+        duration,
+        faultKinds,
+        meanFaultInterval,
+        maxFaultMillis,
+        triggerRate,
+        protectsMajority,
+        meanSwapInterval,
+        hasSmallLogs,
+        true);
+  }
 
-/** Spreads the initial members over as few hosts as have {@code count} members at most. */
+  /** Spreads the initial members over as few hosts as have {@code count} members at most. */
   public RunSettings withMembersPerHost(int count) {
     return withCluster(cluster.withHostCount(Math.ceilDiv(cluster.memberCount(), count)));
   }
@@ -171,7 +190,9 @@ public RunSettings withClocks() { return new RunSettings(profile, cluster, netwo
         maxFaultMillis,
         triggerRate,
         protectsMajority,
-        meanSwapInterval, smallLogs, hasClockFaults);
+        meanSwapInterval,
+        smallLogs,
+        hasClockFaults);
   }
 
   private static ClusterSettings drawCluster(SeededRandom random, int memberCount, boolean isMild) {

@@ -99,12 +99,19 @@ enum PlantedBug {
       "member/service/DurabilityGate",
       "isGenerationFinal = !state.isProvisional()",
       "isGenerationFinal = true"),
-  LEADER_TRUSTS_FASTEST_CLOCK("timing/GroupClock", "minOffsets[(count - 1) / 2]", "minOffsets[count - 1]"),
-RESTART_FORGETS_TIME("member/restart/ArchiveReplay", "timeMicros = slot.timeMicros();", "timeMicros = 0;"),
-HISTORY_OMITS_TIME("storage/record/ArchivedSlot", "state, slot.getTimeMicros()", "state, 0"),
-BARRIER_IGNORES_BACKLOG("member/delivery/ReadBarriers", "runAfterSlot(slotIndex,", "runAfterSlot(0,"),
-BARRIER_JOINS_RUNNING_ROUND("node/execution/BarrierBatcher", "waitingSequences.merge(", "(command == null ? waitingSequences : submittedSequences).merge("),
-REPLAY_BEFORE_COPY( "member/restart/Candidacy", "|| copier.copyTail(offered.history())", "|| true");
+  LEADER_TRUSTS_FASTEST_CLOCK(
+      "timing/GroupClock", "minOffsets[(count - 1) / 2]", "minOffsets[count - 1]"),
+  RESTART_FORGETS_TIME(
+      "member/restart/ArchiveReplay", "timeMicros = slot.timeMicros();", "timeMicros = 0;"),
+  HISTORY_OMITS_TIME("storage/record/ArchivedSlot", "state, slot.getTimeMicros()", "state, 0"),
+  BARRIER_IGNORES_BACKLOG(
+      "member/delivery/ReadBarriers", "runAfterSlot(slotIndex,", "runAfterSlot(0,"),
+  BARRIER_JOINS_RUNNING_ROUND(
+      "node/execution/BarrierBatcher",
+      "waitingSequences.merge(",
+      "(command == null ? waitingSequences : submittedSequences).merge("),
+  REPLAY_BEFORE_COPY(
+      "member/restart/Candidacy", "|| copier.copyTail(offered.history())", "|| true");
 
   private final String className;
   private final String original;
@@ -141,10 +148,11 @@ REPLAY_BEFORE_COPY( "member/restart/Candidacy", "|| copier.copyTail(offered.hist
       case VIEW_KEEPS_ONLY_LEADERS_POINT -> Search.POWER_LOSS_AFTER_UNREPORTED_SYNC;
       case RESTART_MARGIN_WITHOUT_STALE_DIRECTORY -> Search.RESTORED_DIRECTORY;
       case TRUNCATED_FILE_COUNTS_AS_SYNCED -> Search.POWER_LOSS_AFTER_TRUNCATION;
-      case LEADER_TRUSTS_FASTEST_CLOCK, BARRIER_IGNORES_BACKLOG, BARRIER_JOINS_RUNNING_ROUND -> Search.CLOCK_SEEDS;
-case HISTORY_OMITS_TIME -> Search.ARCHIVE_CLOCK_SEEDS;
-case RESTART_FORGETS_TIME -> Search.RESTART_WITH_SLOW_CLOCKS;
-case REPLAY_BEFORE_COPY -> Search.POWER_LOSS_IN_REPLAY;
+      case LEADER_TRUSTS_FASTEST_CLOCK, BARRIER_IGNORES_BACKLOG, BARRIER_JOINS_RUNNING_ROUND ->
+          Search.CLOCK_SEEDS;
+      case HISTORY_OMITS_TIME -> Search.ARCHIVE_CLOCK_SEEDS;
+      case RESTART_FORGETS_TIME -> Search.RESTART_WITH_SLOW_CLOCKS;
+      case REPLAY_BEFORE_COPY -> Search.POWER_LOSS_IN_REPLAY;
       default -> className.startsWith("node/log/") ? Search.LEADER_CHURN_SEEDS : Search.HARSH_SEEDS;
     };
   }

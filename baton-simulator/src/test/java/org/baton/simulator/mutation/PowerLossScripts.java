@@ -121,14 +121,14 @@ final class PowerLossScripts {
   }
 
   /** All wall clocks step back while the power is off. */
-void restartWithSlowClocks() {
-losePower();
-archives.forEach(it -> cluster.getWorld().setClockError(it.getSelf().host(), -2_000_000));
-startNodes(List.of());
-cluster.runFor(TIMEOUT);
-}
+  void restartWithSlowClocks() {
+    losePower();
+    archives.forEach(it -> cluster.getWorld().setClockError(it.getSelf().host(), -2_000_000));
+    startNodes(List.of());
+    cluster.runFor(TIMEOUT);
+  }
 
-private long getDeliveredIndex() {
+  private long getDeliveredIndex() {
     return cluster.getMembers().stream()
         .mapToLong(it -> it.getApplication().getLastIndex())
         .max()

@@ -24,7 +24,12 @@ enum Search {
   ARCHIVE_SEEDS,
   FOUR_ARCHIVE_SEEDS,
   NON_ARCHIVING_VOTER_SEEDS,
-  TAKEOVER_SEEDS, CLOCK_SEEDS, ARCHIVE_CLOCK_SEEDS, RESTART_WITH_SLOW_CLOCKS, OVERRUN_OF_A_BACKLOG, POWER_LOSS_AFTER_TAKEOVER,
+  TAKEOVER_SEEDS,
+  CLOCK_SEEDS,
+  ARCHIVE_CLOCK_SEEDS,
+  RESTART_WITH_SLOW_CLOCKS,
+  OVERRUN_OF_A_BACKLOG,
+  POWER_LOSS_AFTER_TAKEOVER,
   TAKEOVER_IN_TRIAL,
   TAKEOVER_AT_EACH_STEP,
   TAKEOVER_AFTER_PROMISE,
@@ -48,9 +53,11 @@ enum Search {
       case NON_ARCHIVING_VOTER_SEEDS -> runWithFourMembers(seed, count -> count == 3);
       case TAKEOVER_SEEDS -> runProfile(seed, drawSharedNodes(seed), Profile.LEADER_CHURN);
       case CLOCK_SEEDS -> runProfile(seed, drawSharedNodes(seed).withClocks(), Profile.HARSH);
-case ARCHIVE_CLOCK_SEEDS -> runProfile(seed, settings.withArchive(seed).withClocks(), Profile.HARSH);
-case RESTART_WITH_SLOW_CLOCKS -> runScript(seed, ClusterSettings.of(3), 3, PowerLossScripts::restartWithSlowClocks);
-case OVERRUN_OF_A_BACKLOG -> runOnThreeNodes(seed, Search::overrunBacklog);
+      case ARCHIVE_CLOCK_SEEDS ->
+          runProfile(seed, settings.withArchive(seed).withClocks(), Profile.HARSH);
+      case RESTART_WITH_SLOW_CLOCKS ->
+          runScript(seed, ClusterSettings.of(3), 3, PowerLossScripts::restartWithSlowClocks);
+      case OVERRUN_OF_A_BACKLOG -> runOnThreeNodes(seed, Search::overrunBacklog);
       case POWER_LOSS_AFTER_TAKEOVER ->
           runScript(
               seed,
@@ -136,11 +143,16 @@ case OVERRUN_OF_A_BACKLOG -> runOnThreeNodes(seed, Search::overrunBacklog);
       case LEADER_CHURN_SEEDS,
           HARSH_SEEDS,
           ARCHIVE_SEEDS,
-          TAKEOVER_SEEDS, CLOCK_SEEDS, ARCHIVE_CLOCK_SEEDS, FOUR_ARCHIVE_SEEDS,
+          TAKEOVER_SEEDS,
+          CLOCK_SEEDS,
+          ARCHIVE_CLOCK_SEEDS,
+          FOUR_ARCHIVE_SEEDS,
           NON_ARCHIVING_VOTER_SEEDS ->
           2000;
       case TAKEOVER_AT_EACH_STEP -> 200;
-      case TAKEOVER_IN_TRIAL, RESTART_WITH_SLOW_CLOCKS, OVERRUN_OF_A_BACKLOG,
+      case TAKEOVER_IN_TRIAL,
+          RESTART_WITH_SLOW_CLOCKS,
+          OVERRUN_OF_A_BACKLOG,
           POWER_LOSS_AFTER_TAKEOVER,
           TAKEOVER_AFTER_PROMISE,
           RESTORED_DIRECTORY,

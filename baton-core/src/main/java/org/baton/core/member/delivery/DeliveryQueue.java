@@ -1,16 +1,16 @@
 package org.baton.core.member.delivery;
 
-import java.time.Duration;
-import java.util.function.LongConsumer;
-import java.util.ArrayDeque;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.MessagePosition;
@@ -58,7 +58,8 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   private record SlotTask(long minSlot, LongConsumer task) {}
 
-@FunctionalInterface private interface Step {
+  @FunctionalInterface
+  private interface Step {
     void run() throws IOException;
   }
 
@@ -75,7 +76,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   private final SlotBacklog backlog;
   private final List<SnapshotRequest> snapshotRequests = new ArrayList<>();
   private final ArrayDeque<SlotTask> slotTasks = new ArrayDeque<>();
-private Consumer<Message> messageListener = _ -> {};
+  private Consumer<Message> messageListener = _ -> {};
   private @Nullable Step restoreStep;
   private @Nullable Step finalStep;
   private volatile boolean running;
@@ -105,7 +106,11 @@ private Consumer<Message> messageListener = _ -> {};
 
     this.application = application;
     this.tickIntervalNanos =
-        application.getTickInterval().map(TickInterval::requireValid).map(Duration::toNanos).orElse(0L);
+        application
+            .getTickInterval()
+            .map(TickInterval::requireValid)
+            .map(Duration::toNanos)
+            .orElse(0L);
     this.executor = executor;
     this.snapshotDelay = snapshotDelay;
     this.observer = observer;
@@ -188,7 +193,8 @@ private Consumer<Message> messageListener = _ -> {};
     wakeIfIdle();
   }
 
-@Override public long getSnapshotDelayNanos() {
+  @Override
+  public long getSnapshotDelayNanos() {
     return snapshotDelay.getNanos();
   }
 
@@ -360,7 +366,7 @@ private Consumer<Message> messageListener = _ -> {};
       LongConsumer task = slotTasks.remove().task();
       return () -> task.accept(position.lastIndex());
     }
-for (int i = 0; i < snapshotRequests.size(); i++) {
+    for (int i = 0; i < snapshotRequests.size(); i++) {
       if (snapshotRequests.get(i).minSlot() <= position.slotIndex()) {
         SnapshotRequest request = snapshotRequests.remove(i);
         snapshotDelay.setTakingSnapshot(true);

@@ -1,10 +1,8 @@
 package org.baton.core.member.delivery;
 
-import org.baton.core.platform.Platform;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.LongSupplier;
 import org.baton.api.ArchiveMember;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.history.HistoryFeed;
@@ -12,6 +10,7 @@ import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.service.DurabilityGate;
 import org.baton.core.node.execution.AcceptanceMonitor;
+import org.baton.core.platform.Platform;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
@@ -25,7 +24,7 @@ public final class DurableOutput implements DurabilityGate.Output {
   private final SendQueue sendQueue;
   private final DeliveryQueue deliveryQueue;
   private final StatusPublisher status;
-private final ReadBarriers barriers;
+  private final ReadBarriers barriers;
   private final AcceptanceMonitor acceptanceMonitor;
   private final List<MessageTap> taps = new CopyOnWriteArrayList<>();
   private final List<ExecutedSlot> slots = new ArrayList<>();
@@ -50,7 +49,7 @@ private final ReadBarriers barriers;
     this.deliveryQueue = deliveryQueue;
     this.status = status;
     this.acceptanceMonitor = new AcceptanceMonitor(platform::nanoTime);
-this.barriers = new ReadBarriers(platform, status.getBarrierSequence(), deliveryQueue);
+    this.barriers = new ReadBarriers(platform, status.getBarrierSequence(), deliveryQueue);
   }
 
   /** Thread-safe. */
@@ -87,11 +86,14 @@ this.barriers = new ReadBarriers(platform, status.getBarrierSequence(), delivery
 
   void setMajority(boolean hasMajority) {
     sendQueue.setMajority(hasMajority);
-    status.setMajority(hasMajority);barriers.setMajority(hasMajority);
+    status.setMajority(hasMajority);
+    barriers.setMajority(hasMajority);
   }
 
   /** Thread-safe. */
-public ReadBarriers getBarriers() { return barriers; }
+  public ReadBarriers getBarriers() {
+    return barriers;
+  }
 
   void setLacksSecondCopy(boolean value) {
     sendQueue.setLacksSecondCopy(value);

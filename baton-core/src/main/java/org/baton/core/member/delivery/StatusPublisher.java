@@ -1,6 +1,5 @@
 package org.baton.core.member.delivery;
 
-import org.baton.core.member.send.BarrierSequence;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import org.baton.api.MemberStatus;
 import org.baton.api.Roles;
 import org.baton.api.View;
 import org.baton.core.member.restart.ReplayObserver;
+import org.baton.core.member.send.BarrierSequence;
 import org.baton.core.member.send.SendResolver;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.slot.EpochStart;
@@ -43,7 +43,7 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
 
   private final FinalState finalState = new FinalState();
   private final BarrierSequence barrierSequence = new BarrierSequence();
-private final SendResolver resolver = new SendResolver(barrierSequence);
+  private final SendResolver resolver = new SendResolver(barrierSequence);
   private volatile MemberStatus status = INITIAL_STATUS;
 
   private volatile View replayedView = INITIAL_STATUS.view();
@@ -183,9 +183,11 @@ private final SendResolver resolver = new SendResolver(barrierSequence);
     return Optional.ofNullable(state);
   }
 
-  public BarrierSequence getBarrierSequence() { return barrierSequence; }
+  public BarrierSequence getBarrierSequence() {
+    return barrierSequence;
+  }
 
-public SendResolver getResolver() {
+  public SendResolver getResolver() {
     return resolver;
   }
 }

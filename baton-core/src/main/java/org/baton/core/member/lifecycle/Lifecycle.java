@@ -110,10 +110,13 @@ public final class Lifecycle {
 
   /** Fails {@code result} if it is still incomplete when the member has terminated. */
   public void failOnTermination(CompletableFuture<?> result) {
-    runAfterTermination(result::completeExceptionally); }
+    runAfterTermination(result::completeExceptionally);
+  }
 
-/** Passes the error for outstanding calls to {@code action}, on the result thread. */
-public void runAfterTermination(Consumer<IllegalStateException> action) { var _ = terminated.thenAccept(action); }
+  /** Passes the error for outstanding calls to {@code action}, on the result thread. */
+  public void runAfterTermination(Consumer<IllegalStateException> action) {
+    var _ = terminated.thenAccept(action);
+  }
 
   /** Returns the cause of the requested termination, or null. */
   public @Nullable Termination getTermination() {

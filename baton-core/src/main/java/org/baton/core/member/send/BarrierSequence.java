@@ -1,7 +1,5 @@
 package org.baton.core.member.send;
 
-
-
 /**
  * Numbers a member's barriers. Once one is confirmed, the member has executed every slot that was
  * decided before any call that returned its number. Thread-safe.
@@ -29,9 +27,12 @@ public final class BarrierSequence {
   /** Returns the number to send to the node, or to repeat. It includes all lower ones. */
   public synchronized long beginSubmission() {
     submittedSequence = requestedSequence;
-    return submittedSequence; }
+    return submittedSequence;
+  }
 
-public synchronized boolean isPending() { return !isConfirmed(requestedSequence); }
+  public synchronized boolean isPending() {
+    return !isConfirmed(requestedSequence);
+  }
 
   public synchronized void confirmUpTo(long sequence) {
     confirmedSequence = Math.max(confirmedSequence, sequence);

@@ -1,7 +1,6 @@
 package org.baton.core.member.send;
 
 import java.util.LinkedHashMap;
-import java.util.OptionalLong;
 import org.baton.api.Departure;
 import org.baton.api.Member;
 import org.baton.api.MessageId;
@@ -25,7 +24,9 @@ public final class SendResolver {
   private @Nullable Membership finalMembership;
   private final BarrierSequence barriers;
 
-public SendResolver(BarrierSequence barriers) { this.barriers = barriers; }
+  public SendResolver(BarrierSequence barriers) {
+    this.barriers = barriers;
+  }
 
   public synchronized void setExecutedMembership(Membership membership) {
     executedMembership = membership;
@@ -35,8 +36,6 @@ public SendResolver(BarrierSequence barriers) { this.barriers = barriers; }
   public synchronized void setFinalMembership(Membership membership) {
     finalMembership = membership;
   }
-
-  
 
   public synchronized Resolution resolve(MessageId id) {
     if (finalMembership == null || executedMembership == null) {
@@ -52,7 +51,8 @@ public SendResolver(BarrierSequence barriers) { this.barriers = barriers; }
         || executedMembership.findDeparture(id.senderId()).isPresent()) {
       return Resolution.PENDING;
     }
-    long barrier = barriersBySenderId.computeIfAbsent(id.senderId(), _ -> barriers.requestBarrier());
+    long barrier =
+        barriersBySenderId.computeIfAbsent(id.senderId(), _ -> barriers.requestBarrier());
     if (barriersBySenderId.size() > MAX_UNKNOWN_SENDERS) {
       barriersBySenderId.pollFirstEntry();
     }

@@ -160,7 +160,8 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
     var consumer =
         new StreamConsumer(
             local,
-            new DurableOutput(local.platform(),
+            new DurableOutput(
+                local.platform(),
                 sends,
                 queue,
                 new StatusPublisher(),
