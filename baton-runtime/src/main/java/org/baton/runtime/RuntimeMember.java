@@ -225,6 +225,11 @@ final class RuntimeMember implements ManagedMember {
   }
 
   @Override
+  public CompletableFuture<Long> readBarrier() {
+    return member.readBarrier();
+  }
+
+  @Override
   public Resolution resolve(MessageId id) {
     return member.resolve(id);
   }

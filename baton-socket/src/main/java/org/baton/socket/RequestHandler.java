@@ -12,6 +12,7 @@ final class RequestHandler {
   private final FrameWriter output;
   private final SnapshotRequests snapshots;
   private final ClientProgress progress;
+  private final PendingReplies calls;
   private final SendRequests sends;
 
   RequestHandler(
@@ -23,6 +24,7 @@ final class RequestHandler {
     this.output = output;
     this.snapshots = snapshots;
     this.progress = progress;
+    this.calls = new PendingReplies(output);
     Runnable onAccepted = () -> output.reportAccepted(member.getAcceptedSequence());
     sends = new SendRequests(member.createPipelinedSender(onAccepted), output);
   }
@@ -35,6 +37,7 @@ final class RequestHandler {
       case RETIRE_NAME -> sends.onRetireName(frame);
       case DISCARD_REFUSED -> sends.onDiscardRefused(frame);
       case RESOLVE -> onResolve(frame);
+      case READ_BARRIER -> onReadBarrier(frame);
       case GET_STATUS -> onGetStatus(frame);
       case SNAPSHOT_CHUNK -> snapshots.onChunk(frame);
       case SNAPSHOT_END -> snapshots.onEnd(frame);
@@ -55,6 +58,18 @@ final class RequestHandler {
             .putLong(id.senderId())
             .putLong(id.sequence())
             .putString(member.resolve(id).name()));
+  }
+
+  /**
+   * The callbacks have queued their frames before the barrier completes, so the reply follows them.
+   */
+  private void onReadBarrier(Frame frame) throws ProtocolException {
+    long requestId = frame.getLong();
+    frame.requireEnd();
+    calls.replyWhenComplete(
+        requestId,
+        member.readBarrier(),
+        index -> new FrameBuilder(FrameType.BARRIER_PASSED).putLong(requestId).putLong(index));
   }
 
   private void onGetStatus(Frame frame) throws ProtocolException {

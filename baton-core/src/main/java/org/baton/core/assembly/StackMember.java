@@ -51,6 +51,8 @@ import org.baton.core.state.Setting;
 import org.baton.core.state.Zones;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.slf4j.Logger;
 
 /**
  * A member on a {@link Platform}. The simulator and the real runtime both run this class.
@@ -59,7 +61,10 @@ import org.baton.core.system.LocalMember;
  * #runOnce} after them, after protocol tasks, and when an alarm is due.
  */
 public final class StackMember implements ManagedMember {
+  private static final Logger LOG = PlainTextLogger.getLogger(StackMember.class);
+
   private final Peer self;
+  private final boolean needsTicks;
   private final String group;
   private final boolean permitsOperatorSends;
   private final SendQueue sendQueue;
@@ -96,6 +101,7 @@ public final class StackMember implements ManagedMember {
             platform.getDeliveryExecutor(),
             snapshotDelay,
             new DeliveryObserver());
+    needsTicks = deliveryQueue.getTickIntervalNanos() > 0;
     deliveryQueue.setMessageListener(tracer::recordDelivery);
     sendQueue.watchCallbacks(
         deliveryQueue::getCallbackPosition,
@@ -224,6 +230,11 @@ public final class StackMember implements ManagedMember {
   @Override
   public Map<String, Long> getSenderNames() {
     return modules.node().getConsumer().collectSenderNames();
+  }
+
+  @Override
+  public CompletableFuture<Long> readBarrier() {
+    return driver.getBarriers().requestRead();
   }
 
   @Override
@@ -378,11 +389,17 @@ public final class StackMember implements ManagedMember {
   private final class DeliveryObserver implements DeliveryQueue.Observer {
     @Override
     public void onJoining() {
+      driver.getBarriers().markJoined();
       lifecycle.beginJoin();
     }
 
     @Override
     public void onJoined(View view) {
+      if (needsTicks && findDurableState().filter(state -> state.getLevel() < 2).isPresent()) {
+        LOG.warn(
+            "{} gets no ticks or timestamps at feature level 1: run 'baton upgrade finalize'",
+            self);
+      }
       lifecycle.completeJoin(view);
     }
 

@@ -63,6 +63,7 @@ public final class Cluster {
   private final List<String> expectedFailures = new ArrayList<>();
   private final Totals totals = new Totals();
   private BiConsumer<Milestone, SimulatedMember> observer = (_, _) -> {};
+  private Optional<Duration> tickInterval = Optional.empty();
   private boolean evictionForbidden;
   private boolean areUnexplainedEvictionsForbidden;
   private int pendingRejoinCount;
@@ -183,6 +184,15 @@ public final class Cluster {
 
   public void addObserver(BiConsumer<Milestone, SimulatedMember> other) {
     observer = observer.andThen(other);
+  }
+
+  /** Makes the applications that start from now on ask for ticks. */
+  public void setTickInterval(Duration interval) {
+    tickInterval = Optional.of(interval);
+  }
+
+  Optional<Duration> getTickInterval() {
+    return tickInterval;
   }
 
   /** Sets the release of the next incarnations at a node. */

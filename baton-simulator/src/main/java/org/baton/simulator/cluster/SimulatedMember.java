@@ -3,6 +3,7 @@ package org.baton.simulator.cluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -174,6 +175,14 @@ public final class SimulatedMember {
     Resolution resolution = recorder.resolve(id);
     cluster.getTotals().add("resolutions", resolution.name(), 1);
     return resolution;
+  }
+
+  /** Calls {@link Member#readBarrier}, and records the result for the checker. */
+  public CompletableFuture<Long> readBarrier() {
+    requests.removeIf(CompletableFuture::isDone);
+    CompletableFuture<Long> result = recorder.readBarrier();
+    requests.add(result);
+    return result;
   }
 
   /** Acts as an operator. Only the leader executes the request. */
@@ -355,6 +364,16 @@ public final class SimulatedMember {
     @Override
     public void onRoles(Roles roles) {
       runUnlessCrashed(() -> next.onRoles(roles));
+    }
+
+    @Override
+    public void onTick(long timestampMicros) {
+      runUnlessCrashed(() -> next.onTick(timestampMicros));
+    }
+
+    @Override
+    public Optional<Duration> getTickInterval() {
+      return next.getTickInterval();
     }
 
     @Override

@@ -48,6 +48,9 @@ public final class RandomRun {
         .run(
             cluster -> {
               drawLogSizes(cluster.getWorld(), seed, settings.workload());
+              if (settings.hasClockFaults()) {
+                new ClockSchedule(cluster, seed, settings).start();
+              }
               cluster.startInitialMembers();
             },
             cluster -> {

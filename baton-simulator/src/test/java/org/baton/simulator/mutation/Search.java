@@ -27,6 +27,9 @@ enum Search {
   TAKEOVER_SEEDS,
   NAMED_SEEDS,
   NAMED_ARCHIVE_SEEDS,
+  CLOCK_SEEDS,
+  ARCHIVE_CLOCK_SEEDS,
+  RESTART_WITH_SLOW_CLOCKS,
   OVERRUN_OF_A_BACKLOG,
   POWER_LOSS_AFTER_TAKEOVER,
   TAKEOVER_IN_TRIAL,
@@ -53,6 +56,11 @@ enum Search {
       case TAKEOVER_SEEDS -> runProfile(seed, drawSharedNodes(seed), Profile.LEADER_CHURN);
       case NAMED_SEEDS -> runWithNames(seed, drawSharedNodes(seed));
       case NAMED_ARCHIVE_SEEDS -> runWithNames(seed, settings.withArchive(seed));
+      case CLOCK_SEEDS -> runProfile(seed, drawSharedNodes(seed).withClocks(), Profile.HARSH);
+      case ARCHIVE_CLOCK_SEEDS ->
+          runProfile(seed, settings.withArchive(seed).withClocks(), Profile.HARSH);
+      case RESTART_WITH_SLOW_CLOCKS ->
+          runScript(seed, ClusterSettings.of(3), 3, PowerLossScripts::restartWithSlowClocks);
       case OVERRUN_OF_A_BACKLOG -> runOnThreeNodes(seed, Search::overrunBacklog);
       case POWER_LOSS_AFTER_TAKEOVER ->
           runScript(
@@ -146,11 +154,14 @@ enum Search {
           TAKEOVER_SEEDS,
           NAMED_SEEDS,
           NAMED_ARCHIVE_SEEDS,
+          CLOCK_SEEDS,
+          ARCHIVE_CLOCK_SEEDS,
           FOUR_ARCHIVE_SEEDS,
           NON_ARCHIVING_VOTER_SEEDS ->
           2000;
       case TAKEOVER_AT_EACH_STEP -> 200;
       case TAKEOVER_IN_TRIAL,
+          RESTART_WITH_SLOW_CLOCKS,
           OVERRUN_OF_A_BACKLOG,
           POWER_LOSS_AFTER_TAKEOVER,
           TAKEOVER_AFTER_PROMISE,

@@ -2,12 +2,15 @@ package org.baton.core.member.delivery;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.MessagePosition;
@@ -53,6 +56,8 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   private record SnapshotRequest(long minSlot, BiConsumer<Application, SnapshotPosition> task) {}
 
+  private record SlotTask(long minSlot, LongConsumer task) {}
+
   @FunctionalInterface
   private interface Step {
     void run() throws IOException;
@@ -70,6 +75,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   private final SlotBacklog backlog;
   private final List<SnapshotRequest> snapshotRequests = new ArrayList<>();
+  private final ArrayDeque<SlotTask> slotTasks = new ArrayDeque<>();
   private Consumer<Message> messageListener = _ -> {};
   private @Nullable Step restoreStep;
   private @Nullable Step finalStep;
@@ -100,7 +106,11 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
     this.application = application;
     this.tickIntervalNanos =
-        application.getTickInterval().map(TickInterval::toValidNanos).orElse(0L);
+        application
+            .getTickInterval()
+            .map(TickInterval::requireValid)
+            .map(Duration::toNanos)
+            .orElse(0L);
     this.executor = executor;
     this.snapshotDelay = snapshotDelay;
     this.observer = observer;
@@ -171,6 +181,15 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   public synchronized void runBetweenSlots(
       long minSlot, BiConsumer<Application, SnapshotPosition> task) {
     snapshotRequests.add(new SnapshotRequest(minSlot, task));
+    wakeIfIdle();
+  }
+
+  /**
+   * Passes the index of the last message to {@code task}, once the application has received all of
+   * {@code minSlot}. It never runs after a dropped callback. Tasks run in the order of the calls.
+   */
+  synchronized void runAfterSlot(long minSlot, LongConsumer task) {
+    slotTasks.add(new SlotTask(minSlot, task));
     wakeIfIdle();
   }
 
@@ -343,6 +362,10 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
       nextSnapshotSlot = Math.min(nextSnapshotSlot, request.minSlot());
     }
     SnapshotPosition position = backlog.skipEmptySlots(nextSnapshotSlot);
+    if (!slotTasks.isEmpty() && slotTasks.element().minSlot() <= position.slotIndex()) {
+      LongConsumer task = slotTasks.remove().task();
+      return () -> task.accept(position.lastIndex());
+    }
     for (int i = 0; i < snapshotRequests.size(); i++) {
       if (snapshotRequests.get(i).minSlot() <= position.slotIndex()) {
         SnapshotRequest request = snapshotRequests.remove(i);

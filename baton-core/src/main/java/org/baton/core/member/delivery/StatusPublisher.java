@@ -10,6 +10,7 @@ import org.baton.api.MemberStatus;
 import org.baton.api.Roles;
 import org.baton.api.View;
 import org.baton.core.member.restart.ReplayObserver;
+import org.baton.core.member.send.BarrierSequence;
 import org.baton.core.member.send.SendResolver;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.slot.EpochStart;
@@ -41,7 +42,8 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
           Map.of());
 
   private final FinalState finalState = new FinalState();
-  private final SendResolver resolver = new SendResolver();
+  private final BarrierSequence barrierSequence = new BarrierSequence();
+  private final SendResolver resolver = new SendResolver(barrierSequence);
   private volatile MemberStatus status = INITIAL_STATUS;
 
   private volatile View replayedView = INITIAL_STATUS.view();
@@ -179,6 +181,10 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
   /** Thread-safe. */
   public Optional<GroupState> findExecutedState() {
     return Optional.ofNullable(state);
+  }
+
+  public BarrierSequence getBarrierSequence() {
+    return barrierSequence;
   }
 
   public SendResolver getResolver() {
