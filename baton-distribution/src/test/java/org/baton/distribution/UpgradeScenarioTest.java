@@ -103,7 +103,7 @@ class UpgradeScenarioTest {
             Files.writeString(directory.resolve("upgrade.json"), scenario).toString(),
             "--old-build=" + oldBuild,
             "--output-directory=" + directory.resolve("output"));
-    assertThat(output).doesNotContain("(failed)");
+    assertThat(output).doesNotContain("(failed)", "exited by itself");
     return output;
   }
 }
