@@ -80,6 +80,7 @@ final class DeliveryRecorder {
   private Sender[] senderArray = {};
   private long lastIndex;
   private long runningHash;
+  private long timestampMicros;
   private long generation = 1;
   private long callbackCount;
   private int chunkStride = 1;
@@ -126,22 +127,28 @@ final class DeliveryRecorder {
     isBatchComplete = message.isEndOfBatch();
     long index = message.index();
     long sequence = message.sequence();
-    Sender sender = findSender(message.sender());
     if (index != lastIndex + 1) {
       recordAnomaly(new HistoryEvent.IndexSkipped(clock.getAsLong(), lastIndex + 1, index));
     }
+    if (message.number() != 0) {
+      recordNamedDelivery(message);
+      return;
+    }
+    Sender sender = findSender(message.sender());
     if (sequence != sender.sequence + 1) {
       recordAnomaly(
           new HistoryEvent.SequenceSkipped(
               clock.getAsLong(), index, new MessageId(sender.id, sequence), sender.sequence + 1));
     }
+    recordTimestamp(message.timestampMicros());
     ByteBuffer payload = message.payload();
     latency.addDelivery(
         sender.index,
         HistoryRecorder.getScheduledTime(payload, Long.MAX_VALUE),
         message.isEndOfBatch());
     int messageHash = Hashes.hashMessage(sequence, hasher.hashPayload(payload));
-    runningHash = Hashes.extendRunningHash(runningHash, index, sender.id, messageHash);
+    runningHash =
+        Hashes.extendRunningHash(runningHash + timestampMicros, index, sender.id, messageHash);
     sender.update(sequence, sender.digest + messageHash);
     storeLastIndex(index);
     if (sender.isSampled) {
@@ -152,8 +159,36 @@ final class DeliveryRecorder {
     }
   }
 
+  /** Each one is an event, so runs with names must be short. */
+  private void recordNamedDelivery(Message message) {
+    long index = message.index();
+    long senderId = message.sender().id();
+    String name = message.senderName();
+    int payloadHash = hasher.hashPayload(message.payload());
+    events.accept(
+        new HistoryEvent.NamedDelivery(
+            clock.getAsLong(), index, senderId, name, message.number(), payloadHash));
+    latency.addDelivery(findSender(message.sender()).index, Long.MAX_VALUE, message.isEndOfBatch());
+    int messageHash = Hashes.hashMessage(message.number(), payloadHash ^ name.hashCode());
+    runningHash = Hashes.extendRunningHash(runningHash, index, senderId, messageHash);
+    storeLastIndex(index);
+    if (index % CHUNK_SIZE == 0) {
+      recordCheckpoint();
+    }
+  }
+
+  void recordTimestamp(long micros) {
+    if (micros < timestampMicros) {
+      recordAnomaly(
+          new HistoryEvent.TimeDecreased(clock.getAsLong(), lastIndex, timestampMicros, micros));
+    }
+    timestampMicros = micros;
+  }
+
   void recordOwnDelivery(Message message) {
-    ownRuns.recordDelivery(message);
+    if (message.number() == 0) {
+      ownRuns.recordDelivery(message);
+    }
   }
 
   /** Records a callback that is part of the group's sequence. Snapshots carry their number. */

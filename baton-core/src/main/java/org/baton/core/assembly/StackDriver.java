@@ -10,8 +10,10 @@ import org.baton.api.Termination;
 import org.baton.core.member.attachment.MemberPort;
 import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.delivery.DurableOutput;
+import org.baton.core.member.delivery.ReadBarriers;
 import org.baton.core.member.delivery.StatusPublisher;
 import org.baton.core.member.delivery.StreamConsumer;
+import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.lifecycle.PendingCalls;
@@ -20,7 +22,6 @@ import org.baton.core.platform.Network;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.MemberReport;
 import org.baton.core.service.NodeRequest;
-import org.baton.core.state.Command;
 import org.baton.core.state.Removal;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.ProtocolStack;
@@ -60,7 +61,12 @@ final class StackDriver implements Network.Receiver {
         new MemoryHistory(local, () -> getModules().node().getDelegation().isDelegate());
     this.output =
         new DurableOutput(
-            local.platform()::nanoTime, sendQueue, deliveryQueue, status, memoryHistory);
+            local.platform(),
+            sendQueue,
+            deliveryQueue,
+            status,
+            memoryHistory,
+            new HistoryFeed(local));
     var port =
         new MemberPort(this::createReport, sendQueue, deliveryQueue, () -> getModules().library());
     this.modules = MemberModules.install(local, deliveryQueue, output, status, port, lifecycle);
@@ -71,6 +77,9 @@ final class StackDriver implements Network.Receiver {
     Executor protocolExecutor = lifecycle::executeOnProtocolThread;
     this.swapRequests = new SwapRequests(local, protocolExecutor, modules);
     this.pendingCalls = new PendingCalls(protocolExecutor);
+    status.getBarrierSequence().setListener(() -> protocolExecutor.execute(this::submitBarrier));
+    lifecycle.runAfterTermination(
+        error -> output.getBarriers().markTerminated(String.valueOf(error.getMessage())));
   }
 
   MemberModules getModules() {
@@ -83,6 +92,10 @@ final class StackDriver implements Network.Receiver {
 
   DurableOutput getOutput() {
     return output;
+  }
+
+  ReadBarriers getBarriers() {
+    return output.getBarriers();
   }
 
   SwapRequests getSwapRequests() {
@@ -249,7 +262,9 @@ final class StackDriver implements Network.Receiver {
           modules.restart().getStatus(),
           collectCounters(),
           nowNanos);
-      status.getResolver().findPendingBarrier().ifPresent(this::submitBarrier);
+      if (status.getBarrierSequence().isPending()) {
+        lifecycle.executeOnProtocolThread(this::submitBarrier);
+      }
     }
     consumer.endBatch();
 
@@ -258,9 +273,10 @@ final class StackDriver implements Network.Receiver {
     }
   }
 
-  private void submitBarrier(long sequence) {
-    var request = new NodeRequest.Submit(new Command.Barrier(local.self().id(), sequence));
-    lifecycle.executeOnProtocolThread(() -> modules.node().submit(request));
+  private void submitBarrier() {
+    modules
+        .node()
+        .submit(new NodeRequest.RequestBarrier(status.getBarrierSequence().beginSubmission()));
   }
 
   private Map<String, Long> collectCounters() {

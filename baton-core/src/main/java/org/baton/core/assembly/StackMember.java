@@ -16,6 +16,7 @@ import org.baton.api.Departure;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
+import org.baton.api.NamedSender;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.api.Resolution;
@@ -32,6 +33,7 @@ import org.baton.core.latency.Stage;
 import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.MessageTap;
+import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.send.PipelinedSender;
@@ -49,6 +51,8 @@ import org.baton.core.state.Setting;
 import org.baton.core.state.Zones;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.slf4j.Logger;
 
 /**
  * A member on a {@link Platform}. The simulator and the real runtime both run this class.
@@ -57,7 +61,10 @@ import org.baton.core.system.LocalMember;
  * #runOnce} after them, after protocol tasks, and when an alarm is due.
  */
 public final class StackMember implements ManagedMember {
+  private static final Logger LOG = PlainTextLogger.getLogger(StackMember.class);
+
   private final Peer self;
+  private final boolean needsTicks;
   private final String group;
   private final boolean permitsOperatorSends;
   private final SendQueue sendQueue;
@@ -94,6 +101,7 @@ public final class StackMember implements ManagedMember {
             platform.getDeliveryExecutor(),
             snapshotDelay,
             new DeliveryObserver());
+    needsTicks = deliveryQueue.getTickIntervalNanos() > 0;
     deliveryQueue.setMessageListener(tracer::recordDelivery);
     sendQueue.watchCallbacks(
         deliveryQueue::getCallbackPosition,
@@ -156,6 +164,10 @@ public final class StackMember implements ManagedMember {
     return driver.getStatusPublisher().listExecutedDepartures();
   }
 
+  public HistoryFeed getHistoryFeed() {
+    return driver.getOutput().getHistoryFeed();
+  }
+
   private void notifySendQueued() {
     driver.onSendQueued();
   }
@@ -208,6 +220,21 @@ public final class StackMember implements ManagedMember {
   @Override
   public boolean awaitCapacity(int payloadBytes, Duration timeout) throws InterruptedException {
     return sendQueue.awaitCapacity(payloadBytes, timeout);
+  }
+
+  @Override
+  public CompletableFuture<NamedSender> openSender(String name) {
+    return sendQueue.getNames().openSender(name);
+  }
+
+  @Override
+  public Map<String, Long> getSenderNames() {
+    return modules.node().getConsumer().collectSenderNames();
+  }
+
+  @Override
+  public CompletableFuture<Long> readBarrier() {
+    return driver.getBarriers().requestRead();
   }
 
   @Override
@@ -362,11 +389,17 @@ public final class StackMember implements ManagedMember {
   private final class DeliveryObserver implements DeliveryQueue.Observer {
     @Override
     public void onJoining() {
+      driver.getBarriers().markJoined();
       lifecycle.beginJoin();
     }
 
     @Override
     public void onJoined(View view) {
+      if (needsTicks && findDurableState().filter(state -> state.getLevel() < 2).isPresent()) {
+        LOG.warn(
+            "{} gets no ticks or timestamps at feature level 1: run 'baton upgrade finalize'",
+            self);
+      }
       lifecycle.completeJoin(view);
     }
 

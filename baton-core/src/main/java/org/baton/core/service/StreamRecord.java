@@ -8,11 +8,13 @@ import org.baton.api.Peer;
 import org.baton.core.latency.RunTrace;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.slot.SenderNames;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Removal;
 import org.baton.spi.codec.Codec;
+import org.baton.spi.codec.Since;
 
 /** What a node tells its members, who all receive the same records in the same order. */
 public sealed interface StreamRecord {
@@ -52,7 +54,8 @@ public sealed interface StreamRecord {
       GroupState state,
       Map<Long, Long> senderSequences,
       Optional<EpochStart.RestartNotice> restartNotice,
-      long timeMicros)
+      long timeMicros,
+      SenderNames names)
       implements Notice {}
 
   /** A majority has run so recently that members may take new sends for {@code validNanos}. */
@@ -89,8 +92,10 @@ public sealed interface StreamRecord {
   /** The node cannot continue under any delegate, and its members fail. */
   record Failed(String detail) implements Notice {}
 
-  /** The preceding slot contains {@code barrier}. */
-  record BarrierExecuted(Command.Barrier barrier) implements Notice {}
+  /**
+   * The executed slot {@code slotIndex} was proposed after a member had requested {@code barrier}.
+   */
+  record BarrierExecuted(Command.Barrier barrier, @Since(2) long slotIndex) implements Notice {}
 
   /** The preceding slot contains a {@link Command.MarkRecord}. */
   record MarkerRequested(long revision) implements Notice {}

@@ -3,9 +3,11 @@ package org.baton.core.slot;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.baton.api.Application;
+import org.baton.api.MessagePosition;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.block.BlockReader;
+import org.baton.core.block.NamedRuns;
 import org.baton.core.state.Command;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,10 @@ public final class ExecutedSlot {
 
     public long getLastSequence() {
       return getFirstSequence() + block.getMessageCount(runIndex) - 1;
+    }
+
+    boolean isNamed() {
+      return block.getTag(runIndex) != NamedRuns.UNNAMED;
     }
   }
 
@@ -180,8 +186,32 @@ public final class ExecutedSlot {
     packedRuns = value;
   }
 
-  /** Returns the sequence of a sender's last message in this slot, or 0. */
+  /** Returns the last sequence that a sender's runs in this slot have taken, or 0. */
   public long findLastSequence(long senderId) {
+    long sequence = findLastDeliveredSequence(senderId);
+    for (SlotEvent event : eventsAfter) {
+      if (event instanceof SlotEvent.RunDropped dropped && dropped.senderId() == senderId) {
+        sequence = Math.max(sequence, dropped.lastSequence());
+      }
+    }
+    return sequence;
+  }
+
+  /** Records the last numbers of the named runs in {@code table}. */
+  void advanceNames(NameTable table) {
+    if (packedRuns != null) {
+      packedRuns.advanceNames(table);
+      return;
+    }
+    for (DeliveredRun run : getRuns()) {
+      if (run.isNamed()) {
+        Block block = run.block();
+        table.tryAdvance(block.getTag(run.runIndex()), block.getLastNumber(run.runIndex()));
+      }
+    }
+  }
+
+  private long findLastDeliveredSequence(long senderId) {
     if (packedRuns != null) {
       return packedRuns.findLastSequence(senderId);
     }
@@ -193,14 +223,18 @@ public final class ExecutedSlot {
     return 0;
   }
 
-  /** Runs the callbacks. Called at most once, on the delivery thread. */
-  public void deliverTo(Application application, BlockReader reader) {
+  /**
+   * Runs the callbacks. Called at most once, on the delivery thread.
+   *
+   * @param origin any position in this slot's generation
+   */
+  public void deliverTo(Application application, MessagePosition origin, BlockReader reader) {
     eventsBefore.forEach(event -> event.deliverTo(application));
     if (packedRuns == null) {
-      deliverRuns(getRuns(), firstIndex, lastIndex, timeMicros, application, reader);
+      deliverRuns(getRuns(), firstIndex, lastIndex, timeMicros, origin, application, reader);
     } else {
       packedRuns.deliverTo(
-          new MessageCursor(firstIndex, lastIndex, timeMicros, application, reader));
+          new MessageCursor(firstIndex, lastIndex, timeMicros, origin, application, reader));
     }
     eventsAfter.forEach(event -> event.deliverTo(application));
   }
@@ -210,14 +244,20 @@ public final class ExecutedSlot {
       long firstIndex,
       long lastIndex,
       long timeMicros,
+      MessagePosition origin,
       Application application,
       BlockReader reader) {
-    var cursor = new MessageCursor(firstIndex, lastIndex, timeMicros, application, reader);
+    var cursor = new MessageCursor(firstIndex, lastIndex, timeMicros, origin, application, reader);
     for (DeliveredRun run : runs) {
       ByteBuffer messages = reader.readRun(run.block(), run.runIndex());
       int messageCount = run.block().getMessageCount(run.runIndex());
       cursor.deliverRun(
-          run.sender(), run.getFirstSequence(), messageCount, messages, messages.position());
+          run.sender(),
+          run.getFirstSequence(),
+          messageCount,
+          run.isNamed(),
+          messages,
+          messages.position());
     }
   }
 }

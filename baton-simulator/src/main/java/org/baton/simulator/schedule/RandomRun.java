@@ -48,6 +48,9 @@ public final class RandomRun {
         .run(
             cluster -> {
               drawLogSizes(cluster.getWorld(), seed, settings.workload());
+              if (settings.hasClockFaults()) {
+                new ClockSchedule(cluster, seed, settings).start();
+              }
               cluster.startInitialMembers();
             },
             cluster -> {
@@ -55,6 +58,9 @@ public final class RandomRun {
                 cluster
                     .getWorld()
                     .setMaxRepairTailBytes(new SeededRandom(seed).choose(SMALL_TAIL_BYTES));
+              }
+              if (usesNames(seed)) {
+                cluster.getWorkload().useNames();
               }
               AnswerPoller poller = new AnswerPoller(cluster);
               poller.start();
@@ -69,6 +75,11 @@ public final class RandomRun {
                 PersistentFaultCheck.demandProgress(cluster);
               }
             });
+  }
+
+  /** Tells whether {@code seed} has named senders, as one in five does. */
+  public static boolean usesNames(long seed) {
+    return seed % 5 == 4;
   }
 
   /** Runs one seed with an archive. Unless the seed is mild, disks fail and power is lost too. */

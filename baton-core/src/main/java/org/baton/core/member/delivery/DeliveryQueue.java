@@ -2,14 +2,18 @@ package org.baton.core.member.delivery;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
+import org.baton.api.MessagePosition;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.api.Roles;
@@ -52,6 +56,8 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   private record SnapshotRequest(long minSlot, BiConsumer<Application, SnapshotPosition> task) {}
 
+  private record SlotTask(long minSlot, LongConsumer task) {}
+
   @FunctionalInterface
   private interface Step {
     void run() throws IOException;
@@ -69,12 +75,14 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   private final SlotBacklog backlog;
   private final List<SnapshotRequest> snapshotRequests = new ArrayList<>();
+  private final ArrayDeque<SlotTask> slotTasks = new ArrayDeque<>();
   private Consumer<Message> messageListener = _ -> {};
   private @Nullable Step restoreStep;
   private @Nullable Step finalStep;
   private volatile boolean running;
   private volatile ActivityListener activityListener = ActivityListener.NONE;
 
+  private volatile MessagePosition origin = MessagePosition.NONE;
   private volatile boolean restored;
   private volatile boolean stopped;
   private boolean isLeaveRequested;
@@ -98,7 +106,11 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
     this.application = application;
     this.tickIntervalNanos =
-        application.getTickInterval().map(TickInterval::toValidNanos).orElse(0L);
+        application
+            .getTickInterval()
+            .map(TickInterval::requireValid)
+            .map(Duration::toNanos)
+            .orElse(0L);
     this.executor = executor;
     this.snapshotDelay = snapshotDelay;
     this.observer = observer;
@@ -151,6 +163,11 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   }
 
   @Override
+  public void setOrigin(MessagePosition value) {
+    origin = value;
+  }
+
+  @Override
   public boolean isFarBehind() {
     return backlog.isReadingHistory();
   }
@@ -164,6 +181,15 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   public synchronized void runBetweenSlots(
       long minSlot, BiConsumer<Application, SnapshotPosition> task) {
     snapshotRequests.add(new SnapshotRequest(minSlot, task));
+    wakeIfIdle();
+  }
+
+  /**
+   * Passes the index of the last message to {@code task}, once the application has received all of
+   * {@code minSlot}. It never runs after a dropped callback. Tasks run in the order of the calls.
+   */
+  synchronized void runAfterSlot(long minSlot, LongConsumer task) {
+    slotTasks.add(new SlotTask(minSlot, task));
     wakeIfIdle();
   }
 
@@ -336,6 +362,10 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
       nextSnapshotSlot = Math.min(nextSnapshotSlot, request.minSlot());
     }
     SnapshotPosition position = backlog.skipEmptySlots(nextSnapshotSlot);
+    if (!slotTasks.isEmpty() && slotTasks.element().minSlot() <= position.slotIndex()) {
+      LongConsumer task = slotTasks.remove().task();
+      return () -> task.accept(position.lastIndex());
+    }
     for (int i = 0; i < snapshotRequests.size(); i++) {
       if (snapshotRequests.get(i).minSlot() <= position.slotIndex()) {
         SnapshotRequest request = snapshotRequests.remove(i);
@@ -357,7 +387,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   }
 
   private void consumeSlot(ExecutedSlot slot) {
-    slot.deliverTo(filter, reader);
+    slot.deliverTo(filter, origin, reader);
     backlog.setPosition(new SnapshotPosition(slot.getSlotIndex(), slot.getLastIndex()));
   }
 

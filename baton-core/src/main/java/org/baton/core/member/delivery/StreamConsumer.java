@@ -106,9 +106,9 @@ public final class StreamConsumer {
           terminator.accept(new Termination(Termination.Cause.FAILED, detail));
       case StreamRecord.Traced traced -> tracer.recordTrace(traced.trace());
       case StreamRecord.MarkerRequested(long revision) -> revisionToMark = revision;
-      case StreamRecord.BarrierExecuted(var barrier) -> {
+      case StreamRecord.BarrierExecuted(var barrier, long slotIndex) -> {
         if (barrier.memberId() == self.id() && departure == null) {
-          output.recordBarrier(barrier.sequence());
+          output.getBarriers().confirmUpTo(barrier.sequence(), slotIndex - 1);
         }
       }
     }
@@ -187,6 +187,10 @@ public final class StreamConsumer {
 
   public synchronized StreamRecord.Status getStatus() {
     return status;
+  }
+
+  public synchronized Map<String, Long> collectSenderNames() {
+    return gate == null ? Map.of() : gate.collectSenderNames();
   }
 
   public synchronized DurabilityGate getGate() {
@@ -290,7 +294,7 @@ public final class StreamConsumer {
           "{} refuses sends until a second member joins, because a message needs two disks unless archiveMembers is 1",
           self);
     }
-    output.setLacksSecondCopy(next.lacksSecondCopy());
+    output.applyState(next);
     state = next;
     isArchiving = next.isArchiving(self.id());
     Map<Long, Long> senderSequences =

@@ -8,6 +8,7 @@ import org.baton.core.node.durability.SavedDurability;
 import org.baton.core.node.execution.SavedExecution;
 import org.baton.core.node.execution.SavedState;
 import org.baton.core.service.StreamRecord;
+import org.baton.core.slot.SenderNames;
 import org.baton.core.state.ArchivePosition;
 
 /**
@@ -37,6 +38,7 @@ public record NodeSnapshot(SavedState state, Results results) {
         state.finalState().orElse(state.state()),
         sequences,
         state.restartNotice(),
-        results.execution().timeMicros());
+        results.execution().timeMicros(),
+        new SenderNames(state.nameOwners(), filter.lastNumbers()));
   }
 }
