@@ -81,7 +81,6 @@ final class GapFetcher {
     clock = context.require(Clock.SERVICE);
     timer = new Timer(context, this::resumeFetching);
     pollTimer = new Timer(context, this::fetchNextBatch);
-    bypassEndNanos = local.platform().nanoTime();
     proxyReader.disableDecompression();
     backlog.countFetchedMessages(local.counters().register("history_messages_fetched"));
   }
