@@ -135,7 +135,11 @@ final class GapFetcher {
       cachedEndSlot = batches.getLast().lastSlot();
       backlog.resumeReading(shared.slots);
     } else if (afterSlot < cachedEndSlot || shared.cache.isRefused(afterSlot)) {
-      LOG.info("{} reads the history by itself, because its node's cache has {} the slot after {}", local.self(), afterSlot < cachedEndSlot ? "lost" : "refused", afterSlot);
+      LOG.info(
+          "{} reads the history by itself, because its node's cache has {} the slot after {}",
+          local.self(),
+          afterSlot < cachedEndSlot ? "lost" : "refused",
+          afterSlot);
       bypassEndNanos = nowNanos + BYPASS_NANOS;
     }
     if (nowNanos - progressNanos > MAX_WAIT_NANOS) {
