@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 /** A full log only makes senders wait. A smaller log stands for the pins of stopped processes. */
 final class FullLogTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
-  private static final String NO_SPACE_FAILURE = ".*cause=FAILED.* has no space for a record .*";
 
   /** The other nodes still have the slot in their tails, so none of them offers a snapshot. */
   @Test
@@ -57,17 +56,11 @@ final class FullLogTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "H81: the slots that are neither durable nor stable fill the log",
-      failure = NO_SPACE_FAILURE)
   void logOutlastsHungDisksForAnyNumberOfSlots() {
     assertOutlastsHungDisks(224 << 10, 1, 3000, Duration.ofMinutes(1));
   }
 
   @Test
-  @KnownIssue(
-      value = "H81: beside blocks of several chunks, a delegate fails with 40% of its log unused",
-      failure = NO_SPACE_FAILURE)
   void logWithUndurableBlocksOfSeveralChunksOutlastsHungDisks() {
     assertOutlastsHungDisks(2 << 20, 20, 20_000, Duration.ofMinutes(2));
   }

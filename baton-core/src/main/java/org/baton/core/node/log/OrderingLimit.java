@@ -46,7 +46,7 @@ final class OrderingLimit {
     return minLimit - log.getTotalBytes(log.getLastIndex());
   }
 
-  /** Removes the runs of the next slot from {@code queue}. Its last block may exceed the limit. */
+  /** Removes the runs of the next slot from {@code queue}. Only a single block may exceed a limit. */
   RunSequence takeRuns(Deque<EndorsedRuns> queue, SlotLog log) {
     long availableBytes = getAvailableBytes(log);
     long allowedBytes = 0;
@@ -56,10 +56,12 @@ final class OrderingLimit {
       BlockId id = queue.element().range().block();
       long position = positions.getOrDefault(id.writerId(), getCutPosition(log, id));
       if (id.sequence() > position) {
-        if (allowedBytes >= Math.min(availableBytes, maxSlotBytes)) {
+        long blockBytes = lanes.countSharedBytes(position, id);
+        long maxBytes = Math.min(availableBytes, maxSlotBytes);
+        if (allowedBytes == 0 ? maxBytes <= 0 : allowedBytes + blockBytes > maxBytes) {
           break;
         }
-        allowedBytes += lanes.countSharedBytes(position, id);
+        allowedBytes += blockBytes;
         positions.put(id.writerId(), id.sequence());
       }
       allowed.add(queue.remove());

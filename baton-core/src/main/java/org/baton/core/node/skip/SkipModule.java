@@ -41,8 +41,14 @@ import org.slf4j.Logger;
 public final class SkipModule implements ProtocolModule, Group.Events {
   private static final Logger LOG = PlainTextLogger.getLogger(SkipModule.class);
 
-  private static final long SNAPSHOT_INTERVAL_NANOS =
-      TimingConfig.DEFAULT.getHeartbeatIntervalNanos() / 2;
+  private static final TimingConfig TIMING = TimingConfig.DEFAULT;
+  private static final long SNAPSHOT_INTERVAL_NANOS = TIMING.getHeartbeatIntervalNanos() / 2;
+
+  /** A node that lags by more skips, however fast it executes. */
+  private static final long MAX_LAG_NANOS = 4 * TIMING.toleratedPauseNanos();
+
+  /** An estimate of a slot's record in the node's log, and of its copy. */
+  private static final long SLOT_BYTES = 256;
 
   private static final long MAX_UNSTABLE_BYTES = 128 << 20;
   private static final int SNAPSHOTS_PER_UNSTABLE_LIMIT = 16;
@@ -57,6 +63,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   private final ReplicatedModules modules;
   private final SnapshotTransfer transfer;
   private final LongSupplier logBytes;
+  private final long maxBacklogBytes;
   private final Counters.Counter skipCount;
 
   /** Oldest first. The first one is offered to other nodes, and the others will replace it. */
@@ -68,6 +75,10 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   private long consumedSlot;
   private long epoch;
   private boolean isVoter;
+
+  // When this node last executed a current checkpoint or skipped, and the checkpoints since then.
+  private long currentNanos;
+  private long lateCheckpointCount;
 
   /**
    * The slots after the offered snapshot take at most a quarter of {@code logBytes}, once durable.
@@ -83,6 +94,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     this.modules = modules;
     this.transfer = new SnapshotTransfer(context, modules.store().getTail(), new LocalNode());
     this.logBytes = logBytes;
+    this.maxBacklogBytes = local.config().retentionBytes() / 4;
     this.skipCount = local.counters().register("node_skips");
     context.subscribe(Group.SERVICE, this);
     context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
@@ -105,8 +117,28 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     consumedSlot = checkpoint.consumedSlot();
     if (modules.delivery().getExecutedSlot() >= modules.log().getStableSlot()) {
-      transfer.postponeQuery();
+      currentNanos = clock.getNanos();
+      lateCheckpointCount = 0;
+      transfer.postponeQuery(TIMING.getStallTimeoutNanos());
+    } else {
+      lateCheckpointCount++;
+      if (isBacklogWorthExecuting()) {
+        transfer.postponeQuery(TIMING.getGracePeriodNanos());
+      }
     }
+  }
+
+  /**
+   * After a skip, the blocks that are queued for this node arrive anyway, and its members fetch them
+   * again. So it continues while it has half of the group's speed, unless the group waits for it.
+   */
+  private boolean isBacklogWorthExecuting() {
+    long nowNanos = clock.getNanos();
+    long elapsedNanos = nowNanos - currentNanos;
+    long lagNanos = elapsedNanos - lateCheckpointCount * TIMING.getHeartbeatIntervalNanos();
+    return lagNanos < Math.min(TIMING.toleratedPauseNanos() + elapsedNanos / 2, MAX_LAG_NANOS)
+        && nowNanos - modules.log().getProgress().lastProgressNanos() < TIMING.getStallTimeoutNanos()
+        && modules.store().getStatistics().retainedBytes() < maxBacklogBytes;
   }
 
   private void onRequest(NodeRequest request) {
@@ -153,9 +185,13 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     modules.delivery().releaseBlocks(slotIndex);
   }
 
-  /** A durable slot does not wait to become stable if that would fill the node's log. */
+  /**
+   * A durable slot does not wait to become stable if that would fill the node's log. The leader
+   * bounds the blocks of the other slots, but not their number, which grows while the disks hang.
+   */
   private boolean isReleasable(long slotIndex) {
-    return slotIndex <= modules.log().getStableSlot()
+    long slotCount = modules.delivery().getExecutedSlot() - getStableSnapshot().getSlotIndex();
+    return slotCount * SLOT_BYTES > getMaxUnstableBytes() || slotIndex <= modules.log().getStableSlot()
         || (slotIndex <= modules.durability().getDurablePoint().position().slotIndex()
             && countBytesAfter(getStableSnapshot()) > getMaxUnstableBytes());
   }
@@ -214,6 +250,8 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     long slotIndex = snapshot.getSlotIndex();
     LOG.info("{}: its node lags, and skips from slot {} to {}", delegate, executedSlot, slotIndex);
     skipCount.increment();
+    currentNanos = clock.getNanos();
+    lateCheckpointCount = 0;
     stream.publish(describeGap());
     stream.publish(new StreamRecord.Durable(slotIndex, 0));
     return true;
@@ -265,7 +303,9 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   private final class LocalNode implements SnapshotTransfer.LocalNode {
     @Override
     public long getOfferedSlot() {
-      return isVoter && !snapshots.isEmpty() ? getStableSnapshot().getSlotIndex() : 0;
+      long slotIndex = isVoter && !snapshots.isEmpty() ? getStableSnapshot().getSlotIndex() : 0;
+      long durableSlot = modules.durability().getDurablePoint().position().slotIndex();
+      return slotIndex <= Math.max(durableSlot, modules.log().getStableSlot()) ? slotIndex : 0;
     }
 
     @Override

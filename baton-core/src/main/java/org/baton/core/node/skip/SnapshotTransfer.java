@@ -128,20 +128,20 @@ final class SnapshotTransfer {
 
   void updateRoster(Roster newRoster) {
     if (roster == null) {
-      postponeQuery();
+      postponeQuery(TIMING.getStallTimeoutNanos());
     }
     roster = newRoster;
     scheduler.updateRoster(newRoster);
     pull.setOriginId(newRoster.getLeader().id());
   }
 
-  /** Queries start when this has not been called for two checkpoints. */
-  void postponeQuery() {
+  /** Queries start after {@code delayNanos}, unless this is called again. */
+  void postponeQuery(long delayNanos) {
     download = null;
     runningSource = null;
     queryCount = 0;
     pull.resetAttempts();
-    scheduler.schedulePull(pull, TIMING.getStallTimeoutNanos());
+    scheduler.schedulePull(pull, delayNanos);
   }
 
   void recordRunningSource(Peer source) {
@@ -263,7 +263,7 @@ final class SnapshotTransfer {
       scheduler.schedulePull(pull, TIMING.getStallTimeoutNanos());
     } else {
       received = CONTENT_CODEC.decode(current.bytes.toByteArray());
-      postponeQuery();
+      postponeQuery(TIMING.getStallTimeoutNanos());
     }
   }
 }

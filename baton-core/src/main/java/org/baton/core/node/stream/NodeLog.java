@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.baton.core.block.Block;
 import org.baton.core.block.PackedBlock;
@@ -80,6 +81,9 @@ public final class NodeLog implements BlockLog {
 
   private final ArrayDeque<BlockId> unloggedBlocks = new ArrayDeque<>();
   private boolean enabled;
+
+  /** Bounds the size of the blocks that the store still retains. */
+  private long largestBlockBytes;
 
   // The last measurement.
   private LogSpace space;
@@ -199,6 +203,7 @@ public final class NodeLog implements BlockLog {
         && unorderedBytes + byteCount > space.getMaxUnorderedBytes()) {
       return false;
     }
+    largestBlockBytes = Math.max(largestBlockBytes, byteCount);
     return ((!enabled || hasSpace(byteCount)) && tryAddBlock(packed.block(), packed::writeShared))
         || refuseBlocks();
   }
@@ -250,6 +255,9 @@ public final class NodeLog implements BlockLog {
     if (isTruncationDue) {
       measureSpace();
       isShort = hasRefusedBlock || space.isShort();
+      if (isShort) {
+        largestBlockBytes = streamBlockBytes(blockPositions, store).max().orElse(0);
+      }
       hasRefusedBlock = false;
     }
   }
@@ -391,10 +399,13 @@ public final class NodeLog implements BlockLog {
   }
 
   private static long countBytes(Map<BlockId, Long> positions, BlockStoreModule store) {
+    return streamBlockBytes(positions, store).sum();
+  }
+
+  private static LongStream streamBlockBytes(Map<BlockId, Long> positions, BlockStoreModule store) {
     return positions.keySet().stream()
         .flatMap(id -> Stream.ofNullable(store.findBlock(id)))
-        .mapToLong(Block::getSharedByteCount)
-        .sum();
+        .mapToLong(Block::getSharedByteCount);
   }
 
   private void renewBlocks(
@@ -427,9 +438,10 @@ public final class NodeLog implements BlockLog {
   /** A record takes at most twice its size, so this rarely has to measure. */
   private boolean hasSpace(long byteCount) {
     long appendedBytes = writer.getEnd() - measuredEnd + byteCount;
+    long copyBytes = largestBlockBytes + memory.getChunkBytes();
     return byteCount == 0
-        || 2 * appendedBytes <= space.getWritableBytes()
-        || byteCount <= measureSpace().getWritableBytes();
+        || 2 * appendedBytes <= space.getWritableBytes(copyBytes)
+        || byteCount <= measureSpace().getWritableBytes(copyBytes);
   }
 
   private long countMissingBytes(List<Block> blocks) {
@@ -498,6 +510,7 @@ public final class NodeLog implements BlockLog {
     if (position != NodeMemory.NO_POSITION) {
       blockPositions.putLast(block.getId(), position);
       unresolvedPositions.putLast(block.getId(), position);
+      largestBlockBytes = Math.max(largestBlockBytes, block.getSharedByteCount());
     }
     return position != NodeMemory.NO_POSITION;
   }
