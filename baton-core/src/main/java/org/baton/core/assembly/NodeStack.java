@@ -129,7 +129,11 @@ public final class NodeStack {
             FixedModule.REPLACEMENT,
             context -> new ReplacementModule(context, local, services, frames));
     relay = stack.install(FixedModule.RELAY, context -> new RelayModule(context, local));
-    stack.install(FixedModule.ENDORSER, context -> new EndorserModule(context, local));
+    stack.install(
+        FixedModule.ENDORSER,
+        context ->
+            new EndorserModule(
+                context, local, replacement.getComparer().createOrderObserver(false)));
     snapshots =
         stack.install(
             FixedModule.DURABILITY,
@@ -143,6 +147,7 @@ public final class NodeStack {
         FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));
     recovery = new TakeoverLog(log, snapshots, liveness);
     store.setBlockLog(log);
+    store.setObserver(replacement.getComparer().getLiveMeter());
     services.abandonWhen(this::isDeposed);
     services.start();
   }

@@ -1,6 +1,7 @@
 package org.baton.core.block;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.Peer;
@@ -25,9 +26,26 @@ public final class RunBatch implements Run {
     }
   }
 
-  /** Creates a batch of one message with sequence 0, which the delivery filter drops. */
-  public static RunBatch createProbe(Peer node, ByteBuffer message) {
-    return new RunBatch(List.of(new SealedRun(node.id(), 0, 1, message)), 0);
+  /** Creates a batch of one empty message with sequence 0, which the delivery filter drops. */
+  public static RunBatch createProbe(Peer node, long timestampMicros) {
+    ByteBuffer message = ByteBuffer.allocate(SealedRun.LENGTH_BYTES);
+    return new RunBatch(List.of(new SealedRun(node.id(), 0, 1, message)), timestampMicros);
+  }
+
+  /** Returns a copy on the heap. To a module, it has the size of {@code weight} such batches. */
+  public RunBatch copyAsSample(long newTimestampMicros, int weight) {
+    List<SealedRun> copies = new ArrayList<>();
+    for (SealedRun run : runs) {
+      if (!run.isReleased()) {
+        ByteBuffer messages = ByteBuffer.allocate(run.getByteCount()).put(run.getMessages()).flip();
+        copies.add(
+            new SealedRun(
+                run.getSenderId(), run.getFirstSequence(), run.getMessageCount(), messages));
+      }
+    }
+    var sample = new RunBatch(copies, newTimestampMicros);
+    sample.byteCount = Math.clamp((long) weight * sample.byteCount, 0, Integer.MAX_VALUE);
+    return sample;
   }
 
   public List<SealedRun> getRuns() {

@@ -19,6 +19,8 @@ final class ModuleBudget {
   private long windowStartNanos;
   private long windowCost;
   private long lastRunIndex;
+  private long handlerStartNanos;
+  private long untakenHandlerNanos;
   private @Nullable ContractViolation violation;
 
   ModuleBudget(HandlerTimeBudget sharedTime, HandlerTimeBudget.Account account) {
@@ -41,12 +43,20 @@ final class ModuleBudget {
       windowCost = 0;
     }
     lastRunIndex = runIndex;
+    handlerStartNanos = nowNanos;
   }
 
   void endHandler(long nowNanos) {
+    untakenHandlerNanos += nowNanos - handlerStartNanos;
     if (sharedTime.recordHandlerTime(account, nowNanos)) {
       violation = new ContractViolation("its handlers stalled the protocol thread for over 1.5 s");
     }
+  }
+
+  long takeHandlerNanos() {
+    long handlerNanos = untakenHandlerNanos;
+    untakenHandlerNanos = 0;
+    return handlerNanos;
   }
 
   /** A call costs 1, multiplied by its destinations and by its payload size. */

@@ -259,6 +259,12 @@ public final class ServiceStack {
     return handlerTimeBudget.takeHandlerNanos();
   }
 
+  /** Returns the time in one supervised module's handlers since the previous call for it. */
+  public long takeHandlerNanos(long moduleId) {
+    InstalledModule module = listeners.findModule(moduleId);
+    return module == null ? 0 : module.getBudget().takeHandlerNanos();
+  }
+
   /** Tells whether a stall by another module has just delayed the modules of {@code account}. */
   public boolean isDelayedByOthers(HandlerTimeBudget.Account account) {
     return handlerTimeBudget.isDelayedByOthers(account);

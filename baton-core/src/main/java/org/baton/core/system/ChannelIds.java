@@ -33,6 +33,7 @@ public final class ChannelIds {
   public static final int DURABLE_POINTS = 43;
   public static final int RESPONSE_PROBES = 45;
   public static final int SWAP_APPROVALS = 50;
+  public static final int MODULE_COMPARISON = 51;
 
   public static final int STATE_HASHES = 60;
 

@@ -85,6 +85,12 @@ public final class ModuleFrames implements ProtocolModule {
     senders.computeIfAbsent(moduleId, Sender::new).addFrame(destination, frame);
   }
 
+  /** Returns how many frames a module has sent since the previous call for it. */
+  public long takeFrameCount(long moduleId) {
+    Sender sender = senders.get(moduleId);
+    return sender == null ? 0 : sender.takeFrameCount();
+  }
+
   /**
    * Tells whether frames to most of the module's peers wait, although those peers answer. Only the
    * peers that are eligible in {@code roster} count, because the others may be slow.
@@ -149,9 +155,16 @@ public final class ModuleFrames implements ProtocolModule {
     private final Map<Peer, Flow> flows = new LinkedHashMap<>();
     private long waitingCost;
     private long delayedCost;
+    private long untakenFrameCount;
 
     Sender(long moduleId) {
       this.moduleId = moduleId;
+    }
+
+    long takeFrameCount() {
+      long frameCount = untakenFrameCount;
+      untakenFrameCount = 0;
+      return frameCount;
     }
 
     void addFrame(Peer destination, byte[] frame) {
@@ -207,6 +220,7 @@ public final class ModuleFrames implements ProtocolModule {
 
     private void transmitFrame(Peer destination, Flow flow, byte[] frame) {
       network.send(destination, Network.Priority.CONTROL, frame, null);
+      untakenFrameCount++;
       flow.sentCost += computeCost(frame);
       if (flow.sentCost - flow.markedCost >= getWindowCost() / 2) {
         sendMark(destination, flow);

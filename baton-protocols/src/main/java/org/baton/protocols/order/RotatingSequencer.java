@@ -54,6 +54,12 @@ public final class RotatingSequencer implements ProtocolModule, Agreement {
     context.provide(Agreement.SERVICE, this);
   }
 
+  /** A coordinator may wait for the turns of both others. */
+  @Override
+  public void start() {
+    output.onLatencyDeclared((coordinators.size() - 1) * TURN_TIMEOUT_NANOS);
+  }
+
   @Override
   public void offerBlock(BlockHeader block) {
     unorderedBlocks.add(block.getId());

@@ -105,6 +105,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   private final ArrayDeque<StableBlock> stableBlocks = new ArrayDeque<>();
   private BlockLog blockLog = BlockLog.NONE;
+  private BlockObserver observer = BlockObserver.NONE;
   private CompletableFuture<?> awaitedFills = CompletableFuture.allOf();
 
   /** On the leader, the writers that are leaves. No slot may wait for the route of their blocks. */
@@ -176,6 +177,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     routeDestinations.add(writerPeer);
 
     Block wrapped = Block.wrap(self.id(), runs, batch.getTimestampMicros(), allocator);
+    observer.onAppended(batch);
+    observer.onSent(wrapped, writerPeer.equals(self) ? 0 : 1);
     if (writerPeer.equals(self)) {
       writer.append(wrapped);
     } else if (isLeaf || wrapped.getByteCount() >= MIN_COMPRESSED_RUN_BYTES) {
@@ -207,6 +210,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
         throw new ContractViolation("it forwarded one block " + entry.forwardedCount + " times");
       }
       routeDestinations.addAll(destinations);
+      observer.onSent(entry.block, destinations.size());
       var push = new BlockFrame.Push(listener.moduleId(), listener.index(), route);
       entry.recordRoute(push);
       sendBlock(destinations, push, entry.block.getBytes(), entry.copies);
@@ -434,6 +438,10 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   @Override
   public boolean pollLinkStalled(Peer writerPeer, long sentNanos) {
     return transit.pollLinkStalled(writerPeer, sentNanos);
+  }
+
+  public void setObserver(BlockObserver newObserver) {
+    observer = newObserver;
   }
 
   public void setBlockLog(BlockLog log) {
@@ -681,6 +689,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private Lane.Entry store(Lane lane, Block block) {
     Lane.Entry entry = new Lane.Entry(block, clock.getNanos());
     entry.arrivalNanos = platform.nanoTime();
+    observer.onStored(block, entry.arrivalNanos);
     repair.recordStored(block.getByteCount());
     storedBytes += block.getByteCount();
     retainedBytes += block.getByteCount();

@@ -54,6 +54,7 @@ public final class EndorserModule
   private final Group group;
   private final Replacement replacement;
   private final OfferedBlocks blocks;
+  private final OrderObserver observer;
   private final OrderingTimeout timeout;
   private final RoundTripHistory roundTrips = new RoundTripHistory();
   private final RoundTripProbe probe;
@@ -82,13 +83,20 @@ public final class EndorserModule
   /** A run that was offered earlier counts as waiting since this time. */
   private long minWaitStartNanos;
 
-  public EndorserModule(ModuleContext context, LocalMember local) {
+  public EndorserModule(ModuleContext context, LocalMember local, OrderObserver observer) {
     this.clock = context.require(Clock.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.group = context.require(Group.SERVICE);
     this.replacement = context.require(Replacement.SERVICE);
-    this.blocks = new OfferedBlocks(context);
-    blocks.observeWaits(local.platform()::nanoTime, local.tracer()::recordOrderModule);
+    this.observer = observer;
+    this.blocks =
+        new OfferedBlocks(
+            context,
+            local.platform()::nanoTime,
+            (offerNanos, outputNanos, hasOtherCause) -> {
+              local.tracer().recordOrderModule(outputNanos - offerNanos);
+              observer.onOrdered(offerNanos, outputNanos, hasOtherCause);
+            });
     this.timeout = new OrderingTimeout(local.config().batchInterval());
     this.probe = new RoundTripProbe(context, roundTrips);
     this.deadlineTimer = new Timer(context, this::checkDeadline);
@@ -160,6 +168,7 @@ public final class EndorserModule
   @Override
   public void onLatencyDeclared(long latencyNanos) {
     timeout.setDeclaredLatency(latencyNanos);
+    observer.onLatencyDeclared(latencyNanos);
   }
 
   @Override

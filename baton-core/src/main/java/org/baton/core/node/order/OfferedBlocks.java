@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.baton.core.service.Lanes;
@@ -51,21 +50,22 @@ public final class OfferedBlocks {
 
   private final Deque<RunRange> takenOutput = new ArrayDeque<>();
   private final Deque<RunRange> output = new ArrayDeque<>();
-  private LongSupplier platformClock = () -> 0;
-  private LongConsumer waitListener = _ -> {};
+  private final LongSupplier platformClock;
+  private final OrderObserver observer;
 
-  public OfferedBlocks(ModuleContext context) {
+  /** The platform time until which a block may have waited for another cause than the module. */
+  private long lastBlockedNanos;
+
+  private boolean isBlocked;
+
+  /** {@code observer} gets the time from the offer of each block until its last run is taken. */
+  public OfferedBlocks(ModuleContext context, LongSupplier platformClock, OrderObserver observer) {
+    this.platformClock = platformClock;
+    this.observer = observer;
+    this.lastBlockedNanos = platformClock.getAsLong() - 1;
     this.agreement = context.require(Agreement.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.clock = context.require(Clock.SERVICE);
-  }
-
-  /**
-   * Passes the time from the offer of each block until its last run is taken to {@code listener}.
-   */
-  public void observeWaits(LongSupplier newPlatformClock, LongConsumer listener) {
-    platformClock = newPlatformClock;
-    waitListener = listener;
   }
 
   /** Follows the lanes of the voters of {@code roster}, and forgets all others. */
@@ -113,10 +113,14 @@ public final class OfferedBlocks {
   /** Takes the new runs of the output, up to the first block that has yet to arrive. */
   public List<EndorsedRuns> takeOutput() {
     List<EndorsedRuns> runs = new ArrayList<>();
+    if (isBlocked) {
+      lastBlockedNanos = platformClock.getAsLong();
+    }
     while (!output.isEmpty() && !isAwaited(output.element().block())) {
       takeRuns(output.element(), runs);
       takenOutput.add(output.remove());
     }
+    isBlocked = !output.isEmpty();
     return runs;
   }
 
@@ -131,6 +135,7 @@ public final class OfferedBlocks {
 
   /** Makes all unreleased runs pending again, because the slots that had them may be lost. */
   public void rewind() {
+    isBlocked = true;
     takenOutput.reversed().forEach(output::addFirst);
     takenOutput.clear();
     pendingBlocks.clear();
@@ -206,7 +211,8 @@ public final class OfferedBlocks {
       firstIndex = takenRuns.nextClearBit(endIndex);
     }
     if (takenRuns.nextClearBit(0) == block.runCount()) {
-      waitListener.accept(platformClock.getAsLong() - block.offerPlatformNanos());
+      long offerNanos = block.offerPlatformNanos();
+      observer.onOrdered(offerNanos, platformClock.getAsLong(), lastBlockedNanos - offerNanos >= 0);
       pendingBlocks.remove(block.id());
     }
   }

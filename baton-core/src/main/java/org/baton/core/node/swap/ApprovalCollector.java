@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.baton.api.ModuleComparison;
 import org.baton.api.Peer;
 import org.baton.core.state.Command;
 import org.baton.core.state.Membership;
@@ -90,7 +91,8 @@ final class ApprovalCollector {
   }
 
   /** Returns the command that the leader must submit, or null. */
-  @Nullable Command findDueCommand(PendingSwap current, Membership membership) {
+  @Nullable Command findDueCommand(
+      PendingSwap current, Membership membership, List<ModuleComparison> comparisons) {
     List<Peer> voters = membership.voters();
     int[] ranks =
         IntStream.range(0, voters.size())
@@ -106,7 +108,7 @@ final class ApprovalCollector {
       partialDeadlineNanos = clock.getNanos() + PARTIAL_INTERVAL_NANOS;
     }
     return new Command.ApproveSwap(
-        current.getId(), current.trialId(), membership.epoch(), RankSet.of(ranks));
+        current.getId(), current.trialId(), membership.epoch(), RankSet.of(ranks), comparisons);
   }
 
   private void onApproval(Approval approval) {

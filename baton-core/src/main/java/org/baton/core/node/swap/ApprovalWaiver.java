@@ -1,8 +1,12 @@
 package org.baton.core.node.swap;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.baton.api.Peer;
+import org.baton.core.service.Group;
+import org.baton.core.service.Status;
+import org.baton.core.service.Statuses;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
@@ -10,6 +14,7 @@ import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.timing.TimingConfig;
+import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 
 /** Lets the leader end a phase of a swap without the approvals of a slow minority. */
@@ -19,9 +24,23 @@ final class ApprovalWaiver {
 
   private static final long NEVER = Long.MAX_VALUE;
 
+  private final Group group;
+  private final Statuses statuses;
   private long deadlineNanos = NEVER;
+  private long phaseSlot;
   private long trialId;
   private boolean hasSlowMember;
+
+  ApprovalWaiver(ModuleContext context) {
+    this.group = context.require(Group.SERVICE);
+    this.statuses = context.require(Statuses.SERVICE);
+  }
+
+  void reset() {
+    deadlineNanos = NEVER;
+    trialId = 0;
+    hasSlowMember = false;
+  }
 
   /** Returns the voters for which the leader now approves. It must have passed the phase itself. */
   Set<Long> selectWaivedIds(
@@ -33,18 +52,32 @@ final class ApprovalWaiver {
       deadlineNanos = NEVER;
     }
     boolean isMinority = 2 * missing.size() < membership.voters().size();
+    if (deadlineNanos == NEVER) {
+      phaseSlot = group.getExecutedSlot();
+    }
     deadlineNanos = isMinority ? Math.min(deadlineNanos, nowNanos + GRACE_PERIOD_NANOS) : NEVER;
     if (nowNanos < deadlineNanos || awaitsArchives(swap, state)) {
       return Set.of();
     }
     // If nobody is slow, a minority that does not pass the trial shows a fault of the module.
-    hasSlowMember |= !swap.isInTrial() || !routingRoster.getDemotedMembers().isEmpty();
+    hasSlowMember |=
+        !swap.isInTrial()
+            || !routingRoster.getDemotedMembers().isEmpty()
+            || hasLaggingNode(routingRoster);
     Set<Long> missingIds = DurableView.collectIds(missing);
     boolean hasEveryNodePassed =
         membership.nodes().stream()
             .noneMatch(
                 node -> !node.voterIds().isEmpty() && missingIds.containsAll(node.voterIds()));
     return hasSlowMember || hasEveryNodePassed ? missingIds : Set.of();
+  }
+
+  /** In an overload, most nodes that lag are neither leaves nor demoted. */
+  private boolean hasLaggingNode(Roster roster) {
+    Map<Peer, Status> freshStatuses = statuses.getFreshStatuses();
+    return roster.getVoters().stream()
+        .map(freshStatuses::get)
+        .anyMatch(status -> status == null || status.executedSlot() < phaseSlot);
   }
 
   /** After the commit, delivery would wait until a majority of the archives has the jars. */

@@ -2,14 +2,13 @@ package org.baton.core.node.swap;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
 import org.baton.core.block.RunBatch;
-import org.baton.core.block.SealedRun;
 import org.baton.core.node.order.OfferedBlocks;
+import org.baton.core.node.order.OrderObserver;
 import org.baton.core.node.order.OrderingTimeout;
 import org.baton.core.service.Lanes;
+import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Agreement;
@@ -30,19 +29,26 @@ final class OrderTrialDriver implements TrialDriver, Agreement.Events {
   private final Clock clock;
   private final BlockStore store;
   private final OfferedBlocks blocks;
+  private final OrderObserver observer;
   private final OrderingTimeout timeout;
   private final Timer timer;
   private long periodStartNanos;
   private boolean hasOrderedInPeriod;
 
-  OrderTrialDriver(ModuleContext context, Roster roster, Duration batchInterval) {
+  OrderTrialDriver(
+      ModuleContext context,
+      Roster roster,
+      LocalMember local,
+      OrderObserver observer,
+      long provenNanos) {
     this.roster = roster;
     this.clock = context.require(Clock.SERVICE);
     this.store = context.require(BlockStore.SERVICE);
-    this.blocks = new OfferedBlocks(context);
-    this.timeout = new OrderingTimeout(batchInterval);
+    this.blocks = new OfferedBlocks(context, local.platform()::nanoTime, observer);
+    this.observer = observer;
+    this.timeout = new OrderingTimeout(local.config().batchInterval());
     this.timer = new Timer(context, this::runProbePeriod);
-    this.periodStartNanos = clock.getNanos();
+    this.periodStartNanos = clock.getNanos() - provenNanos;
     blocks.setLanes(roster);
     if (isCoordinator()) {
       context.subscribe(Agreement.SERVICE, this);
@@ -59,12 +65,18 @@ final class OrderTrialDriver implements TrialDriver, Agreement.Events {
 
   @Override
   public @Nullable String findShortfall() {
-    long periodNanos = blocks.findOldestOfferNanos().orElse(clock.getNanos()) - periodStartNanos;
-    return isLeader() && (periodNanos < REQUIRED_PERIOD_NANOS || !hasOrderedInPeriod)
+    return isLeader() && getProvenNanos() < REQUIRED_PERIOD_NANOS
         ? "did not order the offered blocks within "
             + NANOSECONDS.toMillis(timeout.getNanos())
             + " ms"
         : null;
+  }
+
+  @Override
+  public long getProvenNanos() {
+    return isLeader() && hasOrderedInPeriod
+        ? blocks.findOldestOfferNanos().orElse(clock.getNanos()) - periodStartNanos
+        : 0;
   }
 
   @Override
@@ -77,6 +89,7 @@ final class OrderTrialDriver implements TrialDriver, Agreement.Events {
   @Override
   public void onLatencyDeclared(long latencyNanos) {
     timeout.setDeclaredLatency(latencyNanos);
+    observer.onLatencyDeclared(latencyNanos);
   }
 
   /** A trial's roles never change, so a correct module needs no new instance. */
@@ -93,9 +106,7 @@ final class OrderTrialDriver implements TrialDriver, Agreement.Events {
     blocks.releaseBlocksOfferedBefore(clock.getNanos() - timeout.getNanos());
     if (isLeader()) {
       // An idle group would test nothing. The delivery filter drops sequence 0.
-      store.append(
-          RunBatch.createProbe(roster.getSelf(), ByteBuffer.allocate(SealedRun.LENGTH_BYTES)),
-          roster.getSelf());
+      store.append(RunBatch.createProbe(roster.getSelf(), 0), roster.getSelf());
     }
     timer.schedule(PROBE_INTERVAL_NANOS);
   }

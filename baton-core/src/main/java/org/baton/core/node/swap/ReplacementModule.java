@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.baton.api.ModuleKind;
+import org.baton.core.node.compare.ModuleComparer;
 import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
 import org.baton.core.service.ModuleFault;
@@ -54,6 +55,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   private final Replacement.Events events;
   private final LoadedModules loaded;
   private final RunningModules running;
+  private final ModuleComparer comparer;
   private final SwapVoter voter;
 
   private Map<Command, Long> submissionNanos = Map.of();
@@ -75,10 +77,17 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     this.loaded = new LoadedModules(context, this::reconcile);
     this.events = context.getNotifier(Replacement.SERVICE);
     this.running = new RunningModules(context, local, stack, loaded, this::onModuleFault);
-    this.voter = new SwapVoter(context, local, stack, frames, loaded, () -> timer.schedule(0));
+    this.comparer = new ModuleComparer(context, local, stack, frames);
+    comparer.getLiveMeter().setModuleIds(running::listModuleIds);
+    this.voter =
+        new SwapVoter(context, local, stack, frames, loaded, comparer, () -> timer.schedule(0));
     context.subscribe(Group.SERVICE, this);
     context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
     context.provide(Replacement.SERVICE, this);
+  }
+
+  public ModuleComparer getComparer() {
+    return comparer;
   }
 
   /** Releases the buffers of a running trial. */
@@ -117,6 +126,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     groupState = state;
     roster = newRoster;
     loaded.retainOnly(deployment.getRetainedModules());
+    comparer.updateState(state, newRoster);
     reconcile();
   }
 

@@ -95,6 +95,11 @@ final class RunningModules {
         .allMatch(it -> it.awaitsStart() || isRunning(it) || getSupervisor(it).isStopped());
   }
 
+  List<Long> listModuleIds(ModuleKind kind) {
+    Running current = running.get(kind);
+    return current == null ? List.of() : current.modules().listModuleIds();
+  }
+
   boolean hasStoppedModules() {
     return supervisors.values().stream().anyMatch(InstallationSupervisor::isStopped);
   }

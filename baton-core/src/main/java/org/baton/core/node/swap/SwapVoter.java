@@ -10,8 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.baton.api.ModuleComparison;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.node.compare.ModuleComparer;
+import org.baton.core.node.compare.ModuleComparer.Verdict;
 import org.baton.core.service.Leaves;
 import org.baton.core.service.MemberReport;
 import org.baton.core.service.NodeMembers;
@@ -47,11 +50,13 @@ final class SwapVoter {
   private final LoadedModules loaded;
   private final NodeMembers members;
   private final Leaves leaves;
+  private final ModuleComparer comparer;
   private final Runnable onChange;
   private final ApprovalCollector collector;
-  private ApprovalWaiver waiver = new ApprovalWaiver();
+  private final ApprovalWaiver waiver;
   private String swapId = "";
-  private long swapStartNanos;
+  private long deadlineNanos;
+  private Map<ModuleSpec, Long> provenNanos = Map.of();
   private long partialApprovalNanos;
   private long trialId;
   private @Nullable Roster trialRoster;
@@ -66,7 +71,10 @@ final class SwapVoter {
       ServiceStack stack,
       ModuleFrames frames,
       LoadedModules loaded,
+      ModuleComparer comparer,
       Runnable onChange) {
+    this.comparer = comparer;
+    this.waiver = new ApprovalWaiver(context);
     this.local = local;
     this.self = local.self();
     this.stack = stack;
@@ -85,8 +93,8 @@ final class SwapVoter {
     if (!swap.getId().equals(swapId)) {
       reset();
       swapId = swap.getId();
-      swapStartNanos = clock.getNanos();
-      partialApprovalNanos = swapStartNanos + PendingSwap.MAX_PREPARATION_DELAY_NANOS;
+      deadlineNanos = clock.getNanos() + SWAP_TIMEOUT_NANOS + swap.proposal().shadowNanos();
+      partialApprovalNanos = clock.getNanos() + PendingSwap.MAX_PREPARATION_DELAY_NANOS;
     }
     List<Long> voterIds = membership.findNode(self.id()).orElseThrow().voterIds();
     Set<Long> preparedIds = collectPreparedIds(voterIds);
@@ -96,6 +104,7 @@ final class SwapVoter {
             : Map.of();
     boolean prepared = factories.size() == swap.modules().size();
     if (swap.trialId() != trialId) {
+      provenNanos = trial == null ? Map.of() : trial.collectProvenNanos();
       closeTrial();
       if (swap.hasOrderModule() && trialRoster != null) {
         trialPassed &= trialRoster.getLeader().equals(roster.getLeader());
@@ -104,9 +113,14 @@ final class SwapVoter {
       trialRoster = roster;
     }
     if (prepared && swap.isInTrial()) {
-      runTrial(factories, requireNonNull(trialRoster), roster);
+      runTrial(swap, factories, requireNonNull(trialRoster), roster);
     }
-    if (hasTimedOut() && roster.getLeader().equals(self)) {
+    boolean isLeader = roster.getLeader().equals(self);
+    Optional<Verdict> verdict =
+        isLeader && swap.isInTrial() ? comparer.pollVerdict(swap, trialPassed) : Optional.empty();
+    verdict.flatMap(Verdict::regression).ifPresent(this::refuse);
+    List<ModuleComparison> comparisons = verdict.map(Verdict::comparisons).orElse(List.of());
+    if (hasTimedOut() && isLeader) {
       List<Peer> missing = swap.listMissingVoters(membership.voters());
       refuse(
           "timed out waiting for %d members, including %s"
@@ -116,12 +130,12 @@ final class SwapVoter {
       return null;
     }
     if (refusal != null) {
-      return new Command.AbortSwap(swapId, refusal);
+      return new Command.AbortSwap(swapId, refusal, comparisons);
     }
     boolean hasPassed = swap.isInTrial() ? trialPassed : prepared;
     List<Long> ownIds = hasPassed ? selectOwnApprovals(swap, voterIds, preparedIds) : List.of();
     collector.updateSwap(swap, membership);
-    if (!roster.getLeader().equals(self)) {
+    if (!isLeader) {
       collector.sendApproval(swap, ownIds, roster.getLeader());
       return null;
     }
@@ -134,7 +148,10 @@ final class SwapVoter {
               leaves.findRoutingRoster().orElse(roster),
               clock.getNanos()));
     }
-    return collector.findDueCommand(swap, membership);
+    // No approval is ordered before the verdict, so the next leader cannot commit without one.
+    return swap.isInTrial() && verdict.isEmpty()
+        ? null
+        : collector.findDueCommand(swap, membership, comparisons);
   }
 
   /** The voters of a node share one approval, unless some of them are slow. */
@@ -158,13 +175,15 @@ final class SwapVoter {
     closeTrial();
     collector.reset();
     swapId = "";
-    waiver = new ApprovalWaiver();
+    waiver.reset();
+    comparer.endTrial();
+    provenNanos = Map.of();
     trialPassed = false;
     refusal = null;
   }
 
   private boolean hasTimedOut() {
-    return clock.getNanos() - swapStartNanos > SWAP_TIMEOUT_NANOS;
+    return clock.getNanos() > deadlineNanos;
   }
 
   /** Also adopts the refusal of any of {@code voterIds}. */
@@ -208,11 +227,14 @@ final class SwapVoter {
   }
 
   /** A member that has passed keeps its trial running, because others rely on it as a relay. */
-  private void runTrial(Map<ModuleSpec, ModuleFactory> factories, Roster initial, Roster current) {
+  private void runTrial(
+      PendingSwap swap, Map<ModuleSpec, ModuleFactory> factories, Roster initial, Roster current) {
     if (trial == null) {
-      trial = new Trial(stack, frames, local, initial, trialId, this::onTrialFailed);
+      trial = new Trial(stack, frames, local, initial, swap, comparer, this::onTrialFailed);
       trialStartNanos = clock.getNanos();
-      factories.forEach(trial::start);
+      for (ModuleSpec spec : swap.modules()) {
+        trial.start(spec, requireNonNull(factories.get(spec)), provenNanos.getOrDefault(spec, 0L));
+      }
     } else if (!trialPassed) {
       Roster routingRoster = leaves.findRoutingRoster().orElse(current);
       boolean isSlow = !routingRoster.isEligible(self);

@@ -2,6 +2,7 @@ package org.baton.core.node.swap;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.stream.LongStream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.core.node.block.BlockStoreModule;
+import org.baton.core.node.compare.ModuleComparer;
 import org.baton.core.service.Lanes;
 import org.baton.core.stack.FixedModuleContext;
 import org.baton.core.stack.HandlerTimeBudget;
@@ -36,8 +38,8 @@ import org.slf4j.Logger;
 
 /**
  * Runs throwaway instances of a swap's modules beside the live ones. Each gets private copies of
- * the services that it drives, so its output is observed and never used. The trial also warms the
- * new code and its links.
+ * the services that it drives, so its output is observed, compared with that of the live module,
+ * and never used. The trial also warms the new code and its links.
  */
 final class Trial {
   private static final Logger LOG = PlainTextLogger.getLogger(Trial.class);
@@ -65,6 +67,8 @@ final class Trial {
   private final Roster roster;
   private final long firstModuleId;
   private final Consumer<String> failureHandler;
+  private final ModuleComparer comparer;
+  private final boolean hasShadow;
   private final Map<ModuleSpec, TrialDriver> drivers = new LinkedHashMap<>();
   private final Map<ModuleSpec, RunningComposition> compositions = new LinkedHashMap<>();
   private final HandlerTimeBudget.Account timeAccount = new HandlerTimeBudget.Account();
@@ -75,17 +79,23 @@ final class Trial {
       ModuleFrames frames,
       LocalMember local,
       Roster roster,
-      long firstModuleId,
+      PendingSwap swap,
+      ModuleComparer comparer,
       Consumer<String> failureHandler) {
     this.stack = stack;
     this.frames = frames;
     this.local = local;
     this.roster = roster;
-    this.firstModuleId = firstModuleId;
+    this.firstModuleId = swap.trialId();
+    this.hasShadow = swap.proposal().shadowNanos() > 0;
+    this.comparer = comparer;
+    comparer.getTrialMeter().setModuleIds(this::listModuleIds);
+    comparer.startTrial(swap);
     this.failureHandler = failureHandler;
   }
 
-  void start(ModuleSpec spec, ModuleFactory factory) {
+  /** See {@link TrialDriver#getProvenNanos}. */
+  void start(ModuleSpec spec, ModuleFactory factory, long provenNanos) {
     Scope scope =
         switch (spec.kind()) {
           case TOTAL_ORDER -> ORDER_SCOPE;
@@ -95,7 +105,7 @@ final class Trial {
 
     Service<?, ?, ?> service = SwappableServices.getService(spec.kind());
     stack.declareSwappable(scope.resolve(service));
-    drivers.put(spec, installDriver(spec.kind(), scope));
+    drivers.put(spec, installDriver(spec.kind(), scope, provenNanos));
     stack.start();
     long firstComponentId = firstModuleId + PendingSwap.countTrialIds(compositions.keySet());
     RunningComposition modules =
@@ -120,6 +130,13 @@ final class Trial {
     stack.bindNullProvider(service);
     failureHandler.accept(
         spec + " failed " + SwappableServices.describeFault(local.member(), prefix, cause));
+  }
+
+  private List<Long> listModuleIds(ModuleKind kind) {
+    return compositions.entrySet().stream()
+        .filter(it -> it.getKey().kind() == kind)
+        .flatMap(it -> it.getValue().listModuleIds().stream())
+        .toList();
   }
 
   private boolean matchesAnyModule(ModuleSpec spec, Predicate<Long> idCondition) {
@@ -165,7 +182,16 @@ final class Trial {
     return null;
   }
 
+  /** Returns the {@linkplain TrialDriver#getProvenNanos proven time} of each module. */
+  Map<ModuleSpec, Long> collectProvenNanos() {
+    Map<ModuleSpec, Long> provenNanos = new HashMap<>();
+    drivers.forEach((spec, driver) -> provenNanos.put(spec, driver.getProvenNanos()));
+    return provenNanos;
+  }
+
   void close() {
+    comparer.getLiveMeter().setMirror(null);
+    comparer.getTrialMeter().setModuleIds(_ -> List.of());
     compositions.values().forEach(RunningComposition::removeAll);
     for (int idOffset = 0; idOffset < PendingSwap.TRIAL_MODULE_IDS; idOffset++) {
       stack.remove(firstModuleId + idOffset);
@@ -175,25 +201,37 @@ final class Trial {
     }
   }
 
-  private TrialDriver installDriver(ModuleKind kind, Scope scope) {
+  private TrialDriver installDriver(ModuleKind kind, Scope scope, long provenNanos) {
     return switch (kind) {
       case TOTAL_ORDER ->
           install(
               ORDER_DRIVER_OFFSET,
               scope,
-              context -> new OrderTrialDriver(context, roster, local.config().batchInterval()));
+              context ->
+                  new OrderTrialDriver(
+                      context, roster, local, comparer.createOrderObserver(true), provenNanos));
       case RELIABLE_MULTICAST -> {
         store =
             install(
                 BLOCK_STORE_OFFSET, scope, context -> new BlockStoreModule(context, local, false));
         // Not a queued request, because probes that have already arrived would precede it.
         store.enterEpoch(roster, Map.of());
-        yield install(
-            MULTICAST_DRIVER_OFFSET, scope, context -> new TrialDriver.Multicast(context, roster));
+
+        MulticastTrialDriver driver =
+            install(
+                MULTICAST_DRIVER_OFFSET,
+                scope,
+                context -> new MulticastTrialDriver(context, roster, comparer.getTrialMeter()));
+        store.setObserver(driver);
+        comparer.getLiveMeter().setMirror(hasShadow ? driver::sendSample : null);
+        yield driver;
       }
       case FAILURE_DETECTOR ->
           install(
-              DETECTOR_DRIVER_OFFSET, scope, context -> new TrialDriver.Detector(context, roster));
+              DETECTOR_DRIVER_OFFSET,
+              scope,
+              context ->
+                  new TrialDriver.Detector(context, roster, comparer.getTrialMeter(), provenNanos));
     };
   }
 

@@ -1,0 +1,30 @@
+package org.baton.core.node.compare;
+
+import java.util.List;
+import org.baton.api.ModuleKind;
+
+/**
+ * The leader's questions to the nodes. They travel on the connections of the blocks, so their round
+ * trips include those queues.
+ */
+sealed interface ComparisonMessage {
+  /** {@code swapId} names the trial whose modules are the candidates, or is empty. */
+  record Probe(long sentNanos, String swapId, List<ModuleKind> kinds)
+      implements ComparisonMessage {}
+
+  record Reply(long sentNanos, long epochMicros, List<Usage> live, List<Usage> trial)
+      implements ComparisonMessage {}
+
+  /** What the modules of one kind have done on one node, since its previous reply. */
+  record Usage(
+      ModuleKind kind,
+      long elapsedNanos,
+      long handlerNanos,
+      long frameCount,
+      long uploadBytes,
+      long falseSuspicionCount,
+      List<Arrival> arrivals) {}
+
+  /** A block's first run. Each time is from the wall clock of the node where it was taken. */
+  record Arrival(long writerId, long senderId, long sentEpochMicros, long arrivalEpochMicros) {}
+}

@@ -1,0 +1,100 @@
+package org.baton.core.node.compare;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.baton.api.ModuleComparison;
+import org.baton.api.Peer;
+import org.baton.core.node.compare.ComparisonMessage.Usage;
+
+/** Adds up the delays and the usage of one module, in bounded memory. */
+final class FigureCollector {
+  private static final int MAX_SAMPLES = 2048;
+
+  private static final class NodeTotals {
+    long elapsedNanos;
+    long handlerNanos;
+    long frameCount;
+    long uploadBytes;
+
+    long toRate(long amount) {
+      return Math.round(1e9 * (double) amount / (double) Math.max(elapsedNanos, 1));
+    }
+  }
+
+  private final Map<Peer, NodeTotals> totals = new LinkedHashMap<>();
+  private long[] delayNanos = new long[16];
+  private int retainedCount;
+  private long stride = 1;
+  private long sampleCount;
+  private long falseSuspicionCount;
+
+  /** Once the memory is full, it retains every second sample, then every fourth, and so on. */
+  void addDelay(long nanos) {
+    if (sampleCount++ % stride != 0) {
+      return;
+    }
+    if (retainedCount == MAX_SAMPLES) {
+      retainedCount /= 2;
+      stride *= 2;
+      for (int index = 0; index < retainedCount; index++) {
+        delayNanos[index] = delayNanos[2 * index];
+      }
+    } else if (retainedCount == delayNanos.length) {
+      delayNanos = Arrays.copyOf(delayNanos, 2 * retainedCount);
+    }
+    delayNanos[retainedCount++] = nanos;
+  }
+
+  void addUsage(Peer node, Usage usage) {
+    NodeTotals sum = totals.computeIfAbsent(node, _ -> new NodeTotals());
+    sum.elapsedNanos += usage.elapsedNanos();
+    sum.handlerNanos += usage.handlerNanos();
+    sum.frameCount += usage.frameCount();
+    sum.uploadBytes += usage.uploadBytes();
+    falseSuspicionCount += usage.falseSuspicionCount();
+  }
+
+  Set<Peer> getNodes() {
+    return totals.keySet();
+  }
+
+  long getUploadBytesPerSecond(Peer node) {
+    NodeTotals sum = totals.get(node);
+    return sum == null ? 0 : sum.toRate(sum.uploadBytes);
+  }
+
+  /** Tells whether the module's handlers took over a third of {@code periodNanos} on some node. */
+  boolean occupiesThread(long periodNanos) {
+    return totals.values().stream()
+        .anyMatch(it -> 3 * it.handlerNanos > Math.max(it.elapsedNanos, periodNanos));
+  }
+
+  ModuleComparison.Figures createFigures(String module) {
+    long[] sortedNanos = Arrays.copyOf(delayNanos, retainedCount);
+    Arrays.sort(sortedNanos);
+    long handlerNanosPerSecond = 0;
+    long framesPerSecond = 0;
+    for (NodeTotals sum : totals.values()) {
+      handlerNanosPerSecond = Math.max(handlerNanosPerSecond, sum.toRate(sum.handlerNanos));
+      framesPerSecond += sum.toRate(sum.frameCount);
+    }
+    return new ModuleComparison.Figures(
+        module,
+        sampleCount,
+        getPercentileMicros(sortedNanos, 50),
+        getPercentileMicros(sortedNanos, 99),
+        NANOSECONDS.toMicros(handlerNanosPerSecond),
+        framesPerSecond,
+        falseSuspicionCount);
+  }
+
+  private static long getPercentileMicros(long[] sortedNanos, int percent) {
+    return sortedNanos.length == 0
+        ? 0
+        : NANOSECONDS.toMicros(sortedNanos[Math.ceilDiv(percent * sortedNanos.length, 100) - 1]);
+  }
+}
