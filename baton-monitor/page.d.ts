@@ -73,6 +73,25 @@ interface SwapRecord {
   modules: ModuleSpec[];
   state: string;
   reason: string;
+  comparisons: ModuleComparison[];
+}
+
+interface ModuleComparison {
+  kind: string;
+  duration_millis: number;
+  current: ModuleFigures;
+  candidate: ModuleFigures;
+  uploads: { node: string; current_bytes_per_second: number; candidate_bytes_per_second: number }[];
+}
+
+interface ModuleFigures {
+  module: string;
+  sample_count: number;
+  p50_micros: number;
+  p99_micros: number;
+  cpu_micros_per_second: number;
+  frames_per_second: number;
+  false_suspicion_count: number;
 }
 
 interface GroupEvent {

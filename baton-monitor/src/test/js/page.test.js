@@ -38,6 +38,7 @@ test("shows a live swap, with names as text and without errors", async () => {
     waitForText("#throughput .marker", "phi-accrual"),
     waitForText("#latency-value", /p99 \d/),
     waitForText("#stage-rows tr", /total.*ms on /),
+    waitForText("#comparison-rows tr", /false suspicions\d+/),
     waitForText("#grid .cell", "<img src=x>"),
     waitForText("#events td", "joined: <img src=x>"),
   ]);

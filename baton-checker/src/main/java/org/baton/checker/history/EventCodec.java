@@ -73,7 +73,7 @@ final class EventCodec {
           case IndexSkipped e -> out.putLong(13).putLong(e.expected()).putLong(e.actual());
           case SequenceSkipped e ->
               out.putLong(14).putLong(e.index()).putMessageId(e.id()).putLong(e.expected());
-          case Finished e -> out.putLong(15).putModules(e.modules());
+          case Finished e -> out.putLong(15).putModules(e.modules()).putComponents(e.modules());
           case Restarted e ->
               out.putLong(16)
                   .putLong(e.deliveredIndex())
@@ -107,7 +107,7 @@ final class EventCodec {
               time, new Termination(Termination.Cause.valueOf(readString(in)), readString(in)));
       case 13 -> new IndexSkipped(time, in.getLong(), in.getLong());
       case 14 -> new SequenceSkipped(time, in.getLong(), readMessageId(in), in.getLong());
-      case 15 -> new Finished(time, readModules(in));
+      case 15 -> new Finished(time, addComponents(in, readModules(in)));
       case 16 ->
           new Restarted(
               time, in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong() != 0);
@@ -149,27 +149,47 @@ final class EventCodec {
   }
 
   private static SwapRecord readSwap(ByteBuffer in) {
-    return new SwapRecord(
-        readString(in),
-        readString(in),
-        readModules(in),
-        SwapRecord.State.valueOf(readString(in)),
-        in.getLong(),
-        readString(in));
+    String id = readString(in);
+    String requester = readString(in);
+    List<ModuleSpec> modules = readModules(in);
+    var state = SwapRecord.State.valueOf(readString(in));
+    long index = in.getLong();
+    String reason = readString(in);
+    return new SwapRecord(id, requester, addComponents(in, modules), state, index, reason);
   }
 
   private static List<ModuleSpec> readModules(ByteBuffer in) {
     List<ModuleSpec> modules = new ArrayList<>();
     for (long remaining = in.getLong(); remaining > 0; remaining--) {
       ModuleKind kind = ModuleKind.valueOf(readString(in));
-      String name = readString(in);
-      Map<String, String> parameters = new HashMap<>();
-      for (long parameterCount = in.getLong(); parameterCount > 0; parameterCount--) {
-        parameters.put(readString(in), readString(in));
-      }
-      modules.add(new ModuleSpec(kind, name, parameters, readString(in)));
+      modules.add(new ModuleSpec(kind, readString(in), readParameters(in), readString(in)));
     }
     return modules;
+  }
+
+  /** The components end the event, because the histories of earlier releases lack them. */
+  private static List<ModuleSpec> addComponents(ByteBuffer in, List<ModuleSpec> mainModules) {
+    List<ModuleSpec> modules = new ArrayList<>();
+    for (ModuleSpec main : mainModules) {
+      List<ModuleSpec.Component> components = new ArrayList<>();
+      for (long remaining = in.hasRemaining() ? in.getLong() : 0; remaining > 0; remaining--) {
+        components.add(
+            new ModuleSpec.Component(
+                readString(in), readParameters(in), readString(in), readString(in)));
+      }
+      modules.add(
+          new ModuleSpec(
+              main.kind(), main.name(), main.parameters(), main.artifactHash(), components));
+    }
+    return modules;
+  }
+
+  private static Map<String, String> readParameters(ByteBuffer in) {
+    Map<String, String> parameters = new HashMap<>();
+    for (long remaining = in.getLong(); remaining > 0; remaining--) {
+      parameters.put(readString(in), readString(in));
+    }
+    return parameters;
   }
 
   private static final class Output {
@@ -203,7 +223,8 @@ final class EventCodec {
           .putModules(swap.modules())
           .putString(swap.state().name())
           .putLong(swap.index())
-          .putString(swap.reason());
+          .putString(swap.reason())
+          .putComponents(swap.modules());
     }
 
     Output putModules(List<ModuleSpec> modules) {
@@ -211,10 +232,28 @@ final class EventCodec {
       for (ModuleSpec module : modules) {
         putString(module.kind().name())
             .putString(module.name())
-            .putLong(module.parameters().size());
-        module.parameters().forEach((name, value) -> putString(name).putString(value));
-        putString(module.artifactHash());
+            .putParameters(module.parameters())
+            .putString(module.artifactHash());
       }
+      return this;
+    }
+
+    Output putComponents(List<ModuleSpec> modules) {
+      for (ModuleSpec module : modules) {
+        putLong(module.components().size());
+        for (ModuleSpec.Component component : module.components()) {
+          putString(component.name())
+              .putParameters(component.parameters())
+              .putString(component.artifactHash())
+              .putString(component.service());
+        }
+      }
+      return this;
+    }
+
+    private Output putParameters(Map<String, String> parameters) {
+      putLong(parameters.size());
+      parameters.forEach((name, value) -> putString(name).putString(value));
       return this;
     }
   }

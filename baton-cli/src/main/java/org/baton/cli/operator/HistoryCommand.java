@@ -8,8 +8,10 @@ import org.baton.core.state.Features;
 import org.baton.core.state.GroupSettings;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.MemberReport;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Parameters;
 
 /** {@code baton history}. */
 @Command(
@@ -22,6 +24,12 @@ import picocli.CommandLine.ExitCode;
       AdminCommand.EXIT_UNREACHABLE_HELP
     })
 public final class HistoryCommand extends AdminCommand {
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "REQUEST",
+      description = "Show only this request, with all figures of its comparison.")
+  private @Nullable String requestId;
+
   @Override
   int run(AdminClient client, MemberReport report) throws IOException {
     if (!checkDurableState(report)) {
@@ -44,8 +52,14 @@ public final class HistoryCommand extends AdminCommand {
           change.index(),
           change.command());
     }
+    if (requestId != null) {
+      swaps.removeIf(swap -> !swap.id().equals(requestId));
+      if (swaps.isEmpty()) {
+        throw new IllegalArgumentException("the history has no request with the id " + requestId);
+      }
+    }
     List<List<?>> rows = new ArrayList<>();
-    rows.add(List.of("REQUEST", "INDEX", "OUTCOME", "REQUESTER", "MODULES", "REASON"));
+    rows.add(List.of("REQUEST", "INDEX", "OUTCOME", "REQUESTER", "MODULES", "FIGURES", "REASON"));
     for (SwapRecord swap : swaps) {
       rows.add(
           List.of(
@@ -54,9 +68,15 @@ public final class HistoryCommand extends AdminCommand {
               Console.formatEnum(swap.state()),
               swap.requester(),
               Console.formatList(swap.modules()),
+              ComparisonTable.formatSummary(swap),
               swap.reason()));
     }
-    console.printReport(swaps, swaps.isEmpty() ? List.of("no swaps") : Console.formatTable(rows));
+    List<String> lines =
+        new ArrayList<>(swaps.isEmpty() ? List.of("no swaps") : Console.formatTable(rows));
+    if (requestId != null) {
+      lines.addAll(ComparisonTable.formatTables(swaps.getFirst()));
+    }
+    console.printReport(swaps, lines);
     return checkMajority(report, "its history may be out of date") ? ExitCode.OK : EXIT_FAILED;
   }
 

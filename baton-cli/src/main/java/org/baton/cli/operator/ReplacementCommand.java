@@ -2,6 +2,7 @@ package org.baton.cli.operator;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
@@ -32,7 +33,8 @@ abstract class ReplacementCommand extends AdminCommand {
       names = "--timeout",
       paramLabel = "SECONDS",
       defaultValue = "120",
-      description = "How long to wait for the outcome. Default: ${DEFAULT-VALUE}.")
+      description =
+          "How long to wait for the outcome, beyond any shadow. Default: ${DEFAULT-VALUE}.")
   private int timeoutSeconds;
 
   private @Nullable SwapProgress lastProgress;
@@ -66,14 +68,20 @@ abstract class ReplacementCommand extends AdminCommand {
     console.printProgress("submitting request " + request.id() + " to " + report.member());
     SwapRecord outcome;
     try {
-      outcome = client.swap(request, Duration.ofSeconds(timeoutSeconds), this::showProgress);
+      outcome =
+          client.swap(
+              request,
+              Duration.ofSeconds(timeoutSeconds).plus(request.shadow()),
+              this::showProgress);
     } catch (UnavailableException e) {
       console.printError(
           "the outcome of request %s is unknown after %d s; see 'baton history' (%s)"
               .formatted(request.id(), timeoutSeconds, e.getMessage()));
       return EXIT_UNKNOWN;
     }
-    console.printResult(outcome, List.of(describeOutcome(outcome)));
+    List<String> lines = new ArrayList<>(List.of(describeOutcome(outcome)));
+    lines.addAll(ComparisonTable.formatTables(outcome));
+    console.printResult(outcome, lines);
     return switch (outcome.state()) {
       case COMPLETED, VALIDATED -> ExitCode.OK;
       case PREPARING, ABORTED, REJECTED, ROLLED_BACK -> EXIT_FAILED;

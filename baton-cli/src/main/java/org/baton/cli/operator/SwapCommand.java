@@ -1,8 +1,11 @@
 package org.baton.cli.operator;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,11 +14,15 @@ import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
+import org.baton.cli.config.Units.DurationConverter;
 import org.baton.cli.operator.ModuleNames.Candidate;
 import org.baton.core.platform.ModuleLoader;
+import org.baton.core.state.PendingSwap;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.AdminClient.UnavailableException;
+import org.baton.runtime.admin.MemberReport;
 import org.baton.runtime.loader.JarModuleLoader;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,6 +37,8 @@ import picocli.CommandLine.Parameters;
       "   or: baton swap [OPTIONS] --remove NAME..."
     })
 public final class SwapCommand extends ReplacementCommand {
+  private static final Duration DRY_RUN_SHADOW = Duration.ofSeconds(1);
+
   @Parameters(
       paramLabel = "NAME",
       description = "Modules on the members' class path, at most one of each kind.")
@@ -63,8 +72,25 @@ public final class SwapCommand extends ReplacementCommand {
 
   @Option(
       names = "--dry-run",
-      description = "Load the modules and run their trial on every member, but activate nothing.")
+      description =
+          "Run the modules beside the active ones and print both figures, but activate nothing.")
   private boolean dryRun;
+
+  @Option(
+      names = "--shadow",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description =
+          "Compare the modules with the active ones for at least this long, up to 10m. Default: 1s in a dry run, and otherwise only until they pass.")
+  private @Nullable Duration shadow;
+
+  @Option(
+      names = "--declared-latency",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description =
+          "A delay that the module adds on purpose, up to 1s. A module that adds over 25ms more to the p99 is refused, or rolled back within 60s.")
+  private Duration declaredLatency = Duration.ZERO;
 
   @Override
   List<SwapRequest> createRequests(AdminClient client) throws IOException, UnavailableException {
@@ -77,12 +103,20 @@ public final class SwapCommand extends ReplacementCommand {
       jars.put(file, readJar(file));
     }
     List<Candidate> modules = jars.isEmpty() ? selectBuiltIns(client) : selectJarModules(jars);
+    MemberReport report = client.getStatus();
+    boolean canCompare = report.upgrade().level() >= PendingSwap.COMPARISON_LEVEL;
     List<ModuleSpec> specs =
-        ModuleNames.createSpecs(
-            modules, parameters, removedNames, client.getStatus().status().modules());
+        ModuleNames.createSpecs(modules, parameters, removedNames, report.status().modules());
     SwapRequest request =
         SwapRequest.of(specs.toArray(ModuleSpec[]::new))
-            .withArtifacts(jars.values().toArray(Artifact[]::new));
+            .withArtifacts(jars.values().toArray(Artifact[]::new))
+            .withShadow(
+                requireNonNullElse(shadow, dryRun && canCompare ? DRY_RUN_SHADOW : Duration.ZERO))
+            .withDeclaredLatency(declaredLatency);
+    // A member of an earlier release would ignore them.
+    if (request.hasComparisonSettings() && !canCompare) {
+      throw new IllegalArgumentException(PendingSwap.LEVEL_REFUSAL);
+    }
     return List.of(dryRun ? request.asDryRun() : request);
   }
 

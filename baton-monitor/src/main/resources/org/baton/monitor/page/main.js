@@ -1,4 +1,5 @@
 import { renderCharts, trackPointer } from "./charts.js";
+import { renderComparison } from "./comparison.js";
 import { getElement } from "./dom.js";
 import { formatTime } from "./format.js";
 import { renderGraph } from "./graph.js";
@@ -36,6 +37,7 @@ async function refreshPage() {
     [
       renderSummary,
       renderSwap,
+      renderComparison,
       renderMembers,
       renderCharts,
       renderStages,

@@ -15,7 +15,7 @@ public sealed interface Action {
    *
    * @param moduleCycle the kinds that each repetition replaces atomically; never empty
    * @param implementation a module name, {@code next}, {@code same}, {@code new_artifact}, {@code
-   *     initialization_failure}, {@code missing_artifact} or {@code no_progress}
+   *     initialization_failure}, {@code missing_artifact}, {@code no_progress} or {@code slow}
    */
   record Swap(
       String id,
@@ -27,7 +27,7 @@ public sealed interface Action {
       implements Action {
     /** Returns whether the implementation is faulty on purpose. */
     public boolean isFaulty() {
-      return Set.of("initialization_failure", "missing_artifact", "no_progress")
+      return Set.of("initialization_failure", "missing_artifact", "no_progress", "slow")
           .contains(implementation);
     }
 

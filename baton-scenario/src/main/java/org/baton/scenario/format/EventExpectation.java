@@ -23,7 +23,8 @@ public record EventExpectation(
     ABORT,
     COMPLETE_OR_ABORT,
     SERIALIZED_OR_REJECTED,
-    ABORT_OR_ROLLBACK
+    ABORT_OR_ROLLBACK,
+    ROLLBACK
   }
 
   public enum Eviction {

@@ -162,6 +162,7 @@ final class EventLimits {
           case COMPLETE_OR_ABORT -> EnumSet.of(State.COMPLETED, State.ABORTED, State.REJECTED);
           case SERIALIZED_OR_REJECTED -> EnumSet.of(State.COMPLETED, State.REJECTED);
           case ABORT_OR_ROLLBACK -> EnumSet.of(State.ABORTED, State.REJECTED, State.ROLLED_BACK);
+          case ROLLBACK -> EnumSet.of(State.ROLLED_BACK);
         };
     // A request that died with its initiator changed nothing, like an aborted one.
     List<Optional<State>> states =

@@ -35,12 +35,18 @@ record Report(
       List<String> violations,
       List<String> notes) {}
 
-  /** {@code window} and {@code controlWindow} hold the worst member's values. */
+  /**
+   * {@code window} and {@code controlWindow} hold the worst member's values.
+   *
+   * @param firstOutcomeS until one member has the outcome, which is about when the group decides it
+   * @param durationS until the last has it, which includes that member's backlog
+   */
   record SwapEntry(
       String id,
       double atS,
       String modules,
       String outcome,
+      @Nullable Double firstOutcomeS,
       @Nullable Double durationS,
       boolean faultFree,
       SwapImpact.@Nullable Window window,
@@ -152,6 +158,10 @@ record Report(
         LimitResult.round(run.toRunSeconds(swap.getRequestNanos())),
         modules,
         swap.describeState(),
+        swap.getOutcomeTimes().values().stream()
+            .min(Long::compare)
+            .map(nanos -> LimitResult.round((double) (nanos - swap.getRequestNanos()) / 1e9))
+            .orElse(null),
         impact
             .duration()
             .map(Measurement::value)

@@ -101,8 +101,16 @@ public abstract class FaultyFactory implements ModuleFactory {
     }
   }
 
+  /** Creates a {@link SlowSequencer}. */
+  public static final class OfSlowOrder extends OfTotalOrder {
+    @Override
+    public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
+      return new SlowSequencer(context, parameters);
+    }
+  }
+
   /** Without a delegate, never outputs a run. */
-  public static final class OfTotalOrder extends FaultyFactory {
+  public static class OfTotalOrder extends FaultyFactory {
     public OfTotalOrder() {
       super(ModuleKind.TOTAL_ORDER);
     }

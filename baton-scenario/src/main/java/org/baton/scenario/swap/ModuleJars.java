@@ -36,7 +36,9 @@ final class ModuleJars {
       throws IOException {
     Map<String, byte[]> entries = readClasses(algorithm, "");
     if (FaultyFactory.class.isAssignableFrom(factory)) {
-      entries.putAll(readClasses(factory, FaultyFactory.class.getName().replace('.', '/')));
+      for (Class<?> type : List.of(FaultyFactory.class, SlowSequencer.class)) {
+        entries.putAll(readClasses(type, type.getName().replace('.', '/')));
+      }
     }
     entries.put(SERVICE_FILE, factory.getName().getBytes(UTF_8));
 

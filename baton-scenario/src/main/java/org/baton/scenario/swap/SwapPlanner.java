@@ -33,8 +33,9 @@ public final class SwapPlanner {
   private static final String INITIALIZATION_FAILURE = "initialization_failure";
   private static final String MISSING_ARTIFACT = "missing_artifact";
   private static final String NO_PROGRESS = "no_progress";
+  private static final String SLOW = "slow";
   private static final Set<String> KEYWORDS =
-      Set.of(NEXT, SAME, NEW_ARTIFACT, INITIALIZATION_FAILURE, MISSING_ARTIFACT, NO_PROGRESS);
+      Set.of(NEXT, SAME, NEW_ARTIFACT, INITIALIZATION_FAILURE, MISSING_ARTIFACT, NO_PROGRESS, SLOW);
 
   private final List<ModuleFactory> factories =
       ServiceLoader.load(ModuleFactory.class).stream().map(ServiceLoader.Provider::get).toList();
@@ -54,6 +55,12 @@ public final class SwapPlanner {
     scenario.modules().forEach(this::getFactory);
     scenario.modules().forEach((kind, name) -> activeModules.put(kind, ModuleSpec.of(kind, name)));
     for (Event event : scenario.events()) {
+      if (event.action() instanceof Action.Swap swap
+          && swap.implementation().equals(SLOW)
+          && !swap.moduleCycle().equals(List.of(List.of(ModuleKind.TOTAL_ORDER)))) {
+        throw new IllegalArgumentException(
+            "the implementation 'slow' needs the module total_order");
+      }
       if (event.action() instanceof Action.Swap swap && !KEYWORDS.contains(swap.implementation())) {
         swap.moduleCycle().stream()
             .flatMap(List::stream)
@@ -84,7 +91,10 @@ public final class SwapPlanner {
       boolean faulty = module.name().equals(FaultyFactory.NAME);
       if (swap.implementation().equals(NEW_ARTIFACT)
           || (faulty && !swap.implementation().equals(MISSING_ARTIFACT))) {
-        Class<?> factory = faulty ? FaultyFactory.selectClass(kind) : algorithm;
+        Class<?> factory =
+            swap.implementation().equals(SLOW)
+                ? FaultyFactory.OfSlowOrder.class
+                : faulty ? FaultyFactory.selectClass(kind) : algorithm;
         Artifact jar = ModuleJars.buildJar(factory, algorithm, swap.id() + "." + repetition);
         jars.add(jar);
         module = jar.selectModule(kind, module.name()).withParameters(module.parameters());
@@ -123,6 +133,7 @@ public final class SwapPlanner {
             parameters.clear();
             yield FaultyFactory.NAME;
           }
+          case SLOW -> FaultyFactory.NAME;
           default -> swap.implementation();
         };
     return ModuleSpec.of(active.kind(), name).withParameters(parameters);

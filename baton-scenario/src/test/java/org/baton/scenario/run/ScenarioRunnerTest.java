@@ -131,6 +131,22 @@ class ScenarioRunnerTest {
   }
 
   @Test
+  void slowModuleIsRefusedAndOneThatBecomesSlowIsRolledBack() throws Exception {
+    String swap =
+        """
+        {'at_s': %d, 'action': 'swap', 'module': 'total_order', 'implementation': 'slow',
+         'parameters': {'delay_ms': '150', 'onset_ms': '%d'},
+         'repeat': {'count': 1, 'serialize': true}, 'expect': {'outcome': '%s'}}""";
+    String events = swap.formatted(1, 0, "abort") + "," + swap.formatted(2, 2000, "rollback");
+    assertThat(runScenario(3, 14, "'tls': false, 'archive_members': 0, 'events': [" + events + "]"))
+        .as(output::toString)
+        .isZero();
+    assertThat(output.toString())
+        .containsPattern("event_0 aborted: .* is too slow: its p99 is \\d+")
+        .containsPattern("rolled back to .* in its probation, its p99 is \\d+");
+  }
+
+  @Test
   void twoMachinesEachActOnTheirOwnMembers() throws Exception {
     Path file = directory.resolve("scenario.json");
     String fields =
