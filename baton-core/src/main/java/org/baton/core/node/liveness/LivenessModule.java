@@ -19,15 +19,16 @@ import org.baton.core.service.NodeStream;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.stack.FixedModuleContext;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Removal;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.RelayedChannel;
+import org.baton.core.timing.EvictionTiming;
 import org.baton.core.timing.GroupClock;
 import org.baton.core.timing.TimingConfig;
-import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
@@ -48,6 +49,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   private final LivenessTable table;
   private final GroupClock groupClock;
   private final FollowerMonitor followers;
+  private final DetectorAdapter detector;
   private final RelayRouter router;
   private final RelayedChannel<Heartbeat> channel;
   private final Timer probeTimer;
@@ -57,6 +59,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   private List<Peer> learners = List.of();
   private long epoch;
   private long durableEpoch;
+  private long rosterChangeNanos;
 
   /** As of the last renewal of the lease. */
   private Map<Long, Long> silences = Map.of();
@@ -65,7 +68,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
 
   private boolean isRemoved;
 
-  public LivenessModule(ModuleContext context, LocalMember local) {
+  public LivenessModule(FixedModuleContext context, LocalMember local) {
     this.self = local.self();
     this.platform = local.platform();
     this.clock = context.require(Clock.SERVICE);
@@ -77,6 +80,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     this.table = new LivenessTable(self, platform::nanoTime, clock::getNanos);
     this.groupClock = local.groupClock();
     this.followers = new FollowerMonitor(context.require(NodeMembers.SERVICE));
+    this.detector = new DetectorAdapter(context, this);
     this.router = new RelayRouter(context, local, table);
     this.channel =
         new RelayedChannel<>(context, ChannelIds.HEARTBEATS, Heartbeat.class, this::onHeartbeat);
@@ -106,6 +110,8 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     if (newRoster != roster) {
       roster = newRoster;
       epoch = state.getEpoch();
+      rosterChangeNanos = clock.getNanos();
+      detector.updateRoster(state.membership(), newRoster);
       groupClock.setSingleHost(newRoster.getVoters().stream().allMatch(this::isOnOwnHost));
       table.updateMembers(state.membership().voters(), this::isInRoster);
       clearDownOfGrownNodes(state.membership());
@@ -142,6 +148,21 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
           table.recordProbe(node, nowNanos);
         }
       }
+    }
+  }
+
+  @Override
+  public void verifySuspicion(Peer node) {
+    long nowNanos = clock.getNanos();
+    PeerState state = table.getState(node);
+    if (subjects.contains(node)
+        && !node.equals(self)
+        && requireNonNull(roster).isEligible(node)
+        && nowNanos - rosterChangeNanos >= getTiming().toleratedPauseNanos()
+        && nowNanos - state.getSuspicionNanos() >= getTiming().getHeartbeatIntervalNanos()
+        && !isUnheardSinceSuspicion(state)) {
+      state.recordSuspicion(nowNanos);
+      probeNow(List.of(node));
     }
   }
 
@@ -238,11 +259,18 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
 
   @Override
   public List<Removal> listFailedFollowers() {
-    return followers.listFailedFollowers();
+    var timing = new EvictionTiming(getMinRoundTripNanos());
+    return followers.listFailedFollowers(
+        id ->
+            timing.getEvictionGapNanos(detector.getEvictionTimeoutNanos(detector.isSuspected(id))));
   }
 
   /** A node that has sent no frame to this one may still be opening its connection. */
   private boolean isSilent(PeerState state) {
+    if (isUnheardSinceSuspicion(state)
+        && clock.getNanos() - state.getSuspicionNanos() > getTiming().getResponseTimeoutNanos()) {
+      return true;
+    }
     if (table.isResponsive(state)) {
       return false;
     }
@@ -251,6 +279,11 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
             ? getTiming().getGracePeriodNanos()
             : getTiming().getResponseTimeoutNanos() - getMinRoundTripNanos() / 2;
     return state.isDown() || state.getSilenceNanos() >= minSilenceNanos;
+  }
+
+  private boolean isUnheardSinceSuspicion(PeerState state) {
+    return state.isSuspicionOpen()
+        && transport.getLastHeardNanos(state.getPeer()) < state.getSuspicionNanos();
   }
 
   private void probeSubjects() {
