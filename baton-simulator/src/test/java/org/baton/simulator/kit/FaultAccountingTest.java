@@ -26,6 +26,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Faults count against an installation, and only those of several hosts roll it back. */
 final class FaultAccountingTest {
   private static final Duration ONSET = Duration.ofSeconds(6);
+
+  /** After the probation, which would otherwise roll the module back first. */
+  private static final Duration LATE_ONSET = ONSET.plusSeconds(60);
+
   private static final Duration ROLLBACK_TIMEOUT = Duration.ofSeconds(10);
 
   private final Set<Peer> runningMembers = new HashSet<>();
@@ -159,25 +163,31 @@ final class FaultAccountingTest {
 
   @Test
   @KnownIssue(
-      value = "O4: while a link of the routes is cut, the repair is not held against the module",
+      value =
+          "O4: after the probation, the repair beside a cut link is not held against the module",
       failure = "timeout of .* for: rollback of the module")
+  void multicastModuleThatDropsBlocksAfterItsProbationIsRolledBackBesideACutLink() {
+    assertDroppingModuleRolledBack(LATE_ONSET, Duration.ofMinutes(1));
+  }
+
+  @Test
   void multicastModuleThatDropsBlocksIsRolledBackBesideACutLink() {
-    assertDroppingModuleRolledBack(Duration.ofMinutes(1));
+    assertDroppingModuleRolledBack(ONSET, Duration.ofMinutes(1));
   }
 
   @Test
   void multicastModuleThatDropsBlocksIsRolledBackAfterACutLinkReturns() {
-    assertDroppingModuleRolledBack(Duration.ofSeconds(3));
+    assertDroppingModuleRolledBack(LATE_ONSET, Duration.ofSeconds(3));
   }
 
-  private static void assertDroppingModuleRolledBack(Duration cutDuration) {
+  private static void assertDroppingModuleRolledBack(Duration onset, Duration cutDuration) {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(3).withHostCount(3),
         cluster -> {
           Scripts.swap(cluster, ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "swim"));
           List<ModuleSpec> correct = getModules(cluster);
-          installUntilOnset(cluster, FaultyModule.DROPS_BLOCKS, 1);
+          installUntilOnset(cluster, FaultyModule.DROPS_BLOCKS, 1, onset);
           List<SimulatedMember> coordinators = cluster.listCoordinators();
           cluster
               .getFaults()
@@ -229,14 +239,19 @@ final class FaultAccountingTest {
   }
 
   private static void installUntilOnset(Cluster cluster, FaultyModule faulty, int swapCount) {
+    installUntilOnset(cluster, faulty, swapCount, ONSET);
+  }
+
+  private static void installUntilOnset(
+      Cluster cluster, FaultyModule faulty, int swapCount, Duration onset) {
     Artifact jar = cluster.getCatalog().createJar(List.of(faulty));
     ModuleSpec module =
         jar.selectModule(faulty.describe().kind(), faulty.name())
-            .withParameters(Map.of(FaultyModule.ONSET_PARAMETER, Long.toString(ONSET.toMillis())));
+            .withParameters(Map.of(FaultyModule.ONSET_PARAMETER, Long.toString(onset.toMillis())));
     for (int swapIndex = 0; swapIndex < swapCount; swapIndex++) {
       Scripts.swap(cluster, module, jar);
     }
-    cluster.runFor(ONSET.minusNanos(cluster.getWorld().getNanos()));
+    cluster.runFor(onset.minusNanos(cluster.getWorld().getNanos()));
     assertThat(getModules(cluster)).contains(module);
   }
 

@@ -25,6 +25,6 @@ sealed interface ComparisonMessage {
       long falseSuspicionCount,
       List<Arrival> arrivals) {}
 
-  /** A block's first run. Each time is from the wall clock of the node where it was taken. */
+  /** A block's first new run. Each time is from the wall clock of the node where it was taken. */
   record Arrival(long writerId, long senderId, long sentEpochMicros, long arrivalEpochMicros) {}
 }

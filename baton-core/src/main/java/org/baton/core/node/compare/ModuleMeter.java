@@ -37,6 +37,7 @@ public final class ModuleMeter implements BlockObserver, FailureDetector.Events 
   public static final int MIRROR_RATIO = 20;
 
   private static final int MAX_ARRIVALS = 8;
+  private static final int RECENT_RUN_COUNT = 4093;
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private record StoredRun(long writerId, long senderId, long sentEpochMicros, long arrivalNanos) {}
@@ -49,6 +50,7 @@ public final class ModuleMeter implements BlockObserver, FailureDetector.Events 
   private final ModuleFrames frames;
   private final Map<ModuleKind, Long> lastTakeNanos = new EnumMap<>(ModuleKind.class);
   private final ArrayDeque<StoredRun> storedRuns = new ArrayDeque<>();
+  private long[] recentRunHashes = {};
   private final Map<Peer, Long> suspicionNanos = new HashMap<>();
   private Function<ModuleKind, List<Long>> moduleIds = _ -> List.of();
   private @Nullable Consumer<RunBatch> mirror;
@@ -112,21 +114,35 @@ public final class ModuleMeter implements BlockObserver, FailureDetector.Events 
   @Override
   public void onStored(Block block, long arrivalNanos) {
     isRecording = isRecording && arrivalNanos - recordingEndNanos < 0;
-    if (!isRecording
-        || (block.getId().writerId() == nodeId && !isSoleNode)
-        || block.getRunCount() == 0) {
+    if (!isRecording || (block.getId().writerId() == nodeId && !isSoleNode)) {
       return;
     }
-    // The probes of an order module's trial have no timestamp, and bypass the multicast module.
-    long sentEpochMicros = block.copyHeader().getTimestampMicros(0);
-    if (sentEpochMicros != 0) {
+    BlockHeader header = block.copyHeader();
+    StoredRun sample = null;
+    for (int runIndex = 0; runIndex < header.getRunCount(); runIndex++) {
+      long senderId = header.getSenderId(runIndex);
+      long sentEpochMicros = header.getTimestampMicros(runIndex);
+      // The probes of an order module's trial have no timestamp, and bypass the multicast module.
+      if (sentEpochMicros != 0
+          && recordFirstArrival(senderId ^ sentEpochMicros)
+          && sample == null) {
+        sample = new StoredRun(block.getId().writerId(), senderId, sentEpochMicros, arrivalNanos);
+      }
+    }
+    if (sample != null) {
       if (storedRuns.size() == MAX_ARRIVALS) {
         storedRuns.remove();
       }
-      storedRuns.add(
-          new StoredRun(
-              block.getId().writerId(), block.getSenderId(0), sentEpochMicros, arrivalNanos));
+      storedRuns.add(sample);
     }
+  }
+
+  /** Returns false for a run that has lately arrived, because its repetition is no delay. */
+  private boolean recordFirstArrival(long runHash) {
+    int index = Math.floorMod(runHash, recentRunHashes.length);
+    boolean isFirst = recentRunHashes[index] != runHash;
+    recentRunHashes[index] = runHash;
+    return isFirst;
   }
 
   @Override
@@ -167,6 +183,9 @@ public final class ModuleMeter implements BlockObserver, FailureDetector.Events 
   }
 
   private List<Arrival> takeArrivals(long nowNanos) {
+    if (recentRunHashes.length == 0) {
+      recentRunHashes = new long[RECENT_RUN_COUNT];
+    }
     isRecording = true;
     recordingEndNanos = nowNanos + IDLE_TIMEOUT_NANOS;
     long epochMicros = platform.getEpochMicros();
