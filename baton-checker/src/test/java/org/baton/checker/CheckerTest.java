@@ -46,14 +46,16 @@ class CheckerTest extends CheckerTestBase {
     group.logFault(Fault.Kind.HEAL);
     group.select(0, 1).forEach(member -> member.terminate(Termination.Cause.EVICTED));
     group.runTraffic(30_000, 1);
+    var _ = rejoined.recorder.readBarrier();
 
     assertThat(check())
         .hasSize(Invariant.values().length)
         .allSatisfy(
-            (_, result) -> {
+            (invariant, result) -> {
               assertThat(result.violations()).isEmpty();
               assertThat(result.notes()).isEmpty();
-              assertThat(result.checkedCount()).isPositive();
+              // This group has no names. PlantedBugTest has bugs that only NAMED_ONCE finds.
+              assertThat(result.checkedCount() > 0).isEqualTo(invariant != Invariant.NAMED_ONCE);
             });
   }
 

@@ -20,6 +20,7 @@ import java.util.function.LongSupplier;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
+import org.baton.api.NamedSender;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.api.Resolution;
@@ -211,6 +212,21 @@ final class RuntimeMember implements ManagedMember {
   @Override
   public boolean awaitCapacity(int payloadBytes, Duration timeout) throws InterruptedException {
     return member.awaitCapacity(payloadBytes, timeout);
+  }
+
+  @Override
+  public CompletableFuture<NamedSender> openSender(String name) {
+    return member.openSender(name);
+  }
+
+  @Override
+  public Map<String, Long> getSenderNames() {
+    return member.getSenderNames();
+  }
+
+  @Override
+  public CompletableFuture<Long> readBarrier() {
+    return member.readBarrier();
   }
 
   @Override

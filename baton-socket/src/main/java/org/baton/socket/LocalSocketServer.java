@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,7 @@ import java.util.concurrent.TimeoutException;
 import jdk.net.ExtendedSocketOptions;
 import org.baton.api.MemberConfig;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.TickInterval;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -154,10 +156,24 @@ public final class LocalSocketServer implements AutoCloseable {
             ErrorCode.WRONG_GROUP, "this member belongs to the group '" + config.group() + "'");
       }
       boolean hasState = hello.getBoolean();
+      Optional<Duration> tickInterval =
+          version > OLDEST_VERSION ? readTickInterval(hello) : Optional.empty();
       hello.requireEnd();
-      return new ClientSession(channel, version, hasState, config.sendBufferBytes());
+      return new ClientSession(channel, version, hasState, config.sendBufferBytes(), tickInterval);
     } catch (ProtocolException e) {
       throw new HandshakeException(ErrorCode.PROTOCOL_VIOLATION, e.getMessage());
+    }
+  }
+
+  private static Optional<Duration> readTickInterval(Frame hello) throws ProtocolException {
+    int millis = hello.body().hasRemaining() ? hello.getInt() : 0;
+    try {
+      return millis == 0
+          ? Optional.empty()
+          : Optional.of(
+              TickInterval.requireValid(Duration.ofMillis(Integer.toUnsignedLong(millis))));
+    } catch (IllegalArgumentException e) {
+      throw new ProtocolException(e.getMessage());
     }
   }
 

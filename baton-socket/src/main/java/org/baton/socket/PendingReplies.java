@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.baton.api.ReadBarrierException;
 
 /** Answers the calls of a client that wait for the group. Thread-safe. */
 final class PendingReplies {
@@ -41,6 +42,7 @@ final class PendingReplies {
             : failure;
     String code =
         switch (cause) {
+          case ReadBarrierException error -> error.getReason().name();
           case IllegalArgumentException _ -> "INVALID_ARGUMENT";
           default -> "FAILED";
         };

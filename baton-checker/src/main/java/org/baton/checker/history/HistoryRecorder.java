@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.HdrHistogram.Histogram;
 import org.baton.api.Application;
@@ -43,6 +46,7 @@ public final class HistoryRecorder {
   private final SendRecorder sends;
   private final LatencyRecorder latency;
   private final DeliveryRecorder deliveries;
+  private final AtomicLong ownerCount = new AtomicLong();
   private volatile @Nullable Member member;
   private volatile long selfId;
 
@@ -110,6 +114,24 @@ public final class HistoryRecorder {
     return latency.takeRecentLatencies();
   }
 
+  /**
+   * Calls {@link Member#openSender}. The checker expects a member's unnamed messages to have
+   * consecutive sequences, so the caller must renumber them if the member sends both kinds.
+   */
+  public CompletableFuture<RecordedSender> openSender(String name) {
+    long requestNanos = clock.getAsLong();
+    long owner = ownerCount.incrementAndGet();
+    return getMember()
+        .openSender(name)
+        .thenApply(
+            sender -> {
+              recordEvent(
+                  new HistoryEvent.NameOpened(
+                      clock.getAsLong(), requestNanos, owner, name, sender.getAcceptedNumber()));
+              return new RecordedSender(sender, owner, clock, this::recordEvent);
+            });
+  }
+
   /** Calls {@link Member#swap}. */
   public CompletableFuture<SwapRecord> swap(SwapRequest request) {
     recordEvent(new HistoryEvent.SwapRequested(clock.getAsLong(), request.id()));
@@ -132,6 +154,20 @@ public final class HistoryRecorder {
     Resolution resolution = getMember().resolve(id);
     recordEvent(new HistoryEvent.Resolved(clock.getAsLong(), id, resolution));
     return resolution;
+  }
+
+  /** Calls {@link Member#readBarrier}. */
+  public CompletableFuture<Long> readBarrier() {
+    long requestNanos = clock.getAsLong();
+    return getMember()
+        .readBarrier()
+        .thenApply(
+            index -> {
+              long receivedIndex = Math.min(index, deliveries.getLastIndex());
+              recordEvent(
+                  new HistoryEvent.BarrierPassed(clock.getAsLong(), requestNanos, receivedIndex));
+              return index;
+            });
   }
 
   /** Calls {@link Member#leave}. */
@@ -211,6 +247,19 @@ public final class HistoryRecorder {
               listIds(roles.demoted()),
               deliveries.getLastIndex()));
       application.onRoles(roles);
+    }
+
+    @Override
+    public void onTick(long timestampMicros) {
+      deliveries.recordTimestamp(timestampMicros);
+      deliveries.recordCallback(
+          new HistoryEvent.Ticked(clock.getAsLong(), deliveries.getLastIndex(), timestampMicros));
+      application.onTick(timestampMicros);
+    }
+
+    @Override
+    public Optional<Duration> getTickInterval() {
+      return application.getTickInterval();
     }
 
     @Override

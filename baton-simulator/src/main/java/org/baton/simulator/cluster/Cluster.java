@@ -50,6 +50,7 @@ public final class Cluster {
   private final SeededRandom random;
   private final ModuleCatalog catalog;
   private final Workload workload;
+  private final UnnamedSequences unnamedSequences = new UnnamedSequences();
   private final FaultInjector faults;
   private final StepFaults stepFaults = new StepFaults(this);
   private final List<SimulatedMember> members = new ArrayList<>();
@@ -62,6 +63,7 @@ public final class Cluster {
   private final List<String> expectedFailures = new ArrayList<>();
   private final Totals totals = new Totals();
   private BiConsumer<Milestone, SimulatedMember> observer = (_, _) -> {};
+  private Optional<Duration> tickInterval = Optional.empty();
   private boolean evictionForbidden;
   private boolean areUnexplainedEvictionsForbidden;
   private int pendingRejoinCount;
@@ -86,6 +88,10 @@ public final class Cluster {
 
   public ModuleCatalog getCatalog() {
     return catalog;
+  }
+
+  UnnamedSequences getUnnamedSequences() {
+    return unnamedSequences;
   }
 
   public Workload getWorkload() {
@@ -178,6 +184,15 @@ public final class Cluster {
 
   public void addObserver(BiConsumer<Milestone, SimulatedMember> other) {
     observer = observer.andThen(other);
+  }
+
+  /** Makes the applications that start from now on ask for ticks. */
+  public void setTickInterval(Duration interval) {
+    tickInterval = Optional.of(interval);
+  }
+
+  Optional<Duration> getTickInterval() {
+    return tickInterval;
   }
 
   /** Sets the release of the next incarnations at a node. */

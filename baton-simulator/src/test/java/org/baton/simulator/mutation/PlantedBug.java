@@ -25,6 +25,14 @@ enum PlantedBug {
           + " output.add(new ExecutedSlot.DeliveredRun(sender.peer, block, runIndex));"
           + " orderedIndex += block.getMessageCount(runIndex); }"
           + " if (sender == null || firstSequence <= sender.lastSequence) {"),
+  OLDER_OWNER_IS_NOT_FENCED("slot/NameTable", "entriesById.remove(previous.owner.id());", ""),
+  NAMED_NUMBER_PASSES_A_REFUSED_ONE(
+      "member/send/NumberGuard", "number > refused.getFirst()", "false"),
+  SUCCESSOR_FORGETS_NUMBERS(
+      "node/execution/DeliveryFilter",
+      "names.getTable().saveNumbers()",
+      "names.getTable().saveNumbers().stream().map(_ -> 0L).toList()"),
+  RESTART_FORGETS_NAMES("member/restart/ArchiveReplay", "names.restore(header.names());", ""),
   EXECUTES_PAST_EPOCH_END(
       "node/execution/DeliveryModule",
       "slot == null || slot.round().epoch() != current.state().getEpoch()",
@@ -99,6 +107,17 @@ enum PlantedBug {
       "member/service/DurabilityGate",
       "isGenerationFinal = !state.isProvisional()",
       "isGenerationFinal = true"),
+  LEADER_TRUSTS_FASTEST_CLOCK(
+      "timing/GroupClock", "minOffsets[(count - 1) / 2]", "minOffsets[count - 1]"),
+  RESTART_FORGETS_TIME(
+      "member/restart/ArchiveReplay", "timeMicros = slot.timeMicros();", "timeMicros = 0;"),
+  HISTORY_OMITS_TIME("storage/record/ArchivedSlot", "state, slot.getTimeMicros()", "state, 0"),
+  BARRIER_IGNORES_BACKLOG(
+      "member/delivery/ReadBarriers", "runAfterSlot(slotIndex,", "runAfterSlot(0,"),
+  BARRIER_JOINS_RUNNING_ROUND(
+      "node/execution/BarrierBatcher",
+      "waitingSequences.merge(",
+      "(command == null ? waitingSequences : submittedSequences).merge("),
   REPLAY_BEFORE_COPY(
       "member/restart/Candidacy", "|| copier.copyTail(offered.history())", "|| true");
 
@@ -118,6 +137,11 @@ enum PlantedBug {
           DELIVERY_BEFORE_DURABILITY,
           MINORITY_OF_ARCHIVES_SUFFICES ->
           Search.ARCHIVE_SEEDS;
+      case OLDER_OWNER_IS_NOT_FENCED,
+          NAMED_NUMBER_PASSES_A_REFUSED_ONE,
+          SUCCESSOR_FORGETS_NUMBERS ->
+          Search.NAMED_SEEDS;
+      case RESTART_FORGETS_NAMES -> Search.NAMED_ARCHIVE_SEEDS;
       case DIRECTORY_ANSWERS_FOR_REUSED_NAME -> Search.NON_ARCHIVING_VOTER_SEEDS;
       case PROVISIONAL_STATE_IS_FINAL -> Search.FOUR_ARCHIVE_SEEDS;
       case BLOCKS_FREED_BEFORE_DELIVERY -> Search.OVERRUN_OF_A_BACKLOG;
@@ -137,6 +161,10 @@ enum PlantedBug {
       case VIEW_KEEPS_ONLY_LEADERS_POINT -> Search.POWER_LOSS_AFTER_UNREPORTED_SYNC;
       case RESTART_MARGIN_WITHOUT_STALE_DIRECTORY -> Search.RESTORED_DIRECTORY;
       case TRUNCATED_FILE_COUNTS_AS_SYNCED -> Search.POWER_LOSS_AFTER_TRUNCATION;
+      case LEADER_TRUSTS_FASTEST_CLOCK, BARRIER_IGNORES_BACKLOG, BARRIER_JOINS_RUNNING_ROUND ->
+          Search.CLOCK_SEEDS;
+      case HISTORY_OMITS_TIME -> Search.ARCHIVE_CLOCK_SEEDS;
+      case RESTART_FORGETS_TIME -> Search.RESTART_WITH_SLOW_CLOCKS;
       case REPLAY_BEFORE_COPY -> Search.POWER_LOSS_IN_REPLAY;
       default -> className.startsWith("node/log/") ? Search.LEADER_CHURN_SEEDS : Search.HARSH_SEEDS;
     };

@@ -3,7 +3,6 @@ package org.baton.core.member.delivery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.LongSupplier;
 import org.baton.api.ArchiveMember;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.history.HistoryFeed;
@@ -11,7 +10,9 @@ import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.service.DurabilityGate;
 import org.baton.core.node.execution.AcceptanceMonitor;
+import org.baton.core.platform.Platform;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.slot.NameTable;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
@@ -24,6 +25,7 @@ public final class DurableOutput implements DurabilityGate.Output {
   private final SendQueue sendQueue;
   private final DeliveryQueue deliveryQueue;
   private final StatusPublisher status;
+  private final ReadBarriers barriers;
   private final AcceptanceMonitor acceptanceMonitor;
   private final List<MessageTap> taps = new CopyOnWriteArrayList<>();
   private final List<ExecutedSlot> slots = new ArrayList<>();
@@ -36,7 +38,7 @@ public final class DurableOutput implements DurabilityGate.Output {
   private long skippedArchivedSlot;
 
   public DurableOutput(
-      LongSupplier clock,
+      Platform platform,
       SendQueue sendQueue,
       DeliveryQueue deliveryQueue,
       StatusPublisher status,
@@ -47,7 +49,8 @@ public final class DurableOutput implements DurabilityGate.Output {
     this.sendQueue = sendQueue;
     this.deliveryQueue = deliveryQueue;
     this.status = status;
-    this.acceptanceMonitor = new AcceptanceMonitor(clock);
+    this.acceptanceMonitor = new AcceptanceMonitor(platform::nanoTime);
+    this.barriers = new ReadBarriers(platform, status.getBarrierSequence(), deliveryQueue);
   }
 
   /** Thread-safe. */
@@ -85,14 +88,17 @@ public final class DurableOutput implements DurabilityGate.Output {
   void setMajority(boolean hasMajority) {
     sendQueue.setMajority(hasMajority);
     status.setMajority(hasMajority);
+    barriers.setMajority(hasMajority);
   }
 
-  void recordBarrier(long sequence) {
-    status.getResolver().recordBarrier(sequence);
+  /** Thread-safe. */
+  public ReadBarriers getBarriers() {
+    return barriers;
   }
 
-  void setLacksSecondCopy(boolean value) {
-    sendQueue.setLacksSecondCopy(value);
+  void applyState(GroupState state) {
+    sendQueue.getNames().setLevel(state.getLevel());
+    sendQueue.setLacksSecondCopy(state.lacksSecondCopy());
   }
 
   void setArchiveMembers(List<ArchiveMember> members) {
@@ -135,7 +141,13 @@ public final class DurableOutput implements DurabilityGate.Output {
   }
 
   @Override
-  public void onAccepted(long sequence, long firstIndex, long lastIndex) {
+  public void onOwnersChanged(NameTable names, boolean isAfterGap) {
+    sendQueue.getNames().applyOwners(names, isAfterGap);
+  }
+
+  @Override
+  public void onAccepted(long sequence, long firstIndex, long lastIndex, NameTable names) {
+    sendQueue.getNames().applyAcceptance(names, sequence);
     sendQueue.acceptUpTo(sequence, firstIndex, lastIndex);
   }
 
