@@ -12,6 +12,7 @@ sealed interface ComparisonMessage {
   record Probe(long sentNanos, String swapId, List<ModuleKind> kinds)
       implements ComparisonMessage {}
 
+  /** It has a usage for each requested module that runs on the node. */
   record Reply(long sentNanos, long epochMicros, List<Usage> live, List<Usage> trial)
       implements ComparisonMessage {}
 

@@ -151,8 +151,12 @@ public final class ModuleComparer {
       liveMeter.forgetSuspicions();
     }
     if (newRoster != roster) {
-      history.retainNodes(DurableView.collectIds(newRoster.getMembers()));
+
       nodeIdsBySenderId.clear();
+      Set<Long> nodeIds = DurableView.collectIds(newRoster.getMembers());
+      history.retainNodes(nodeIds);
+      trialJudges.values().forEach(it -> it.retainNodes(nodeIds));
+      probations.values().forEach(it -> it.judge().retainNodes(nodeIds));
       liveMeter.setSoleNode(newRoster.getVoters().size() == 1);
       trialMeter.setSoleNode(newRoster.getVoters().size() == 1);
     }
@@ -354,6 +358,8 @@ public final class ModuleComparer {
           history.recordReply(source.id(), reply, platform.nanoTime());
           reply.live().forEach(usage -> addUsage(source, false, usage));
           reply.trial().forEach(usage -> addUsage(source, true, usage));
+          trialJudges.values().forEach(it -> it.recordInstance(source.id(), reply.trial()));
+          probations.values().forEach(it -> it.judge().recordInstance(source.id(), reply.live()));
         }
       }
     }
@@ -362,13 +368,17 @@ public final class ModuleComparer {
   private void answerProbe(Peer leader, Probe probe) {
     List<Usage> trialUsages =
         trial != null && trial.getId().equals(probe.swapId())
-            ? trial.modules().stream().map(it -> trialMeter.takeUsage(it.kind())).toList()
+            ? takeUsages(trialMeter, probe)
             : List.of();
-    List<Usage> liveUsages = probe.kinds().stream().map(liveMeter::takeUsage).toList();
+    List<Usage> liveUsages = takeUsages(liveMeter, probe);
     channel.send(
         List.of(leader),
         new Reply(probe.sentNanos(), platform.getEpochMicros(), liveUsages, trialUsages),
         Unpooled.EMPTY_BUFFER);
+  }
+
+  private static List<Usage> takeUsages(ModuleMeter meter, Probe probe) {
+    return probe.kinds().stream().filter(meter::isRunning).map(meter::takeUsage).toList();
   }
 
   /** A live module is the baseline of a trial, and the candidate of its own probation. */

@@ -155,6 +155,10 @@ public final class ModuleMeter implements BlockObserver, FailureDetector.Events 
     falseSuspicionCount += suspicionNanos.remove(member) == null ? 0 : 1;
   }
 
+  boolean isRunning(ModuleKind kind) {
+    return !moduleIds.apply(kind).isEmpty();
+  }
+
   /** Returns the usage since the previous call, or none if that was long ago. */
   Usage takeUsage(ModuleKind kind) {
     long nowNanos = platform.nanoTime();

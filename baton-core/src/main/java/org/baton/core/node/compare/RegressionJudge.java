@@ -80,6 +80,8 @@ final class RegressionJudge {
   private final List<Sample> samples = new ArrayList<>();
   private final Set<Long> repliedNodeIds = new HashSet<>();
   private final Set<Long> sendingNodeIds = new HashSet<>();
+  private final Set<Long> absentNodeIds = new HashSet<>();
+  private boolean lackedInstance;
   private long declaredLatencyNanos;
   private Period total;
   private Period window;
@@ -135,6 +137,19 @@ final class RegressionJudge {
     }
   }
 
+  /** A module may wait for a node where it is still loading, or has failed for a local cause. */
+  void recordInstance(long nodeId, List<Usage> candidateUsages) {
+    if (candidateUsages.stream().anyMatch(it -> it.kind() == kind)) {
+      lackedInstance |= absentNodeIds.remove(nodeId) && mayDependOn(nodeId);
+    } else {
+      absentNodeIds.add(nodeId);
+    }
+  }
+
+  void retainNodes(Set<Long> nodeIds) {
+    absentNodeIds.retainAll(nodeIds);
+  }
+
   /** Tells whether the candidate has sent messages of its own from a node. */
   boolean isParticipant(long nodeId) {
     return kind == ModuleKind.TOTAL_ORDER && sendingNodeIds.contains(nodeId);
@@ -168,8 +183,10 @@ final class RegressionJudge {
     Predicate<Sample> isLate = it -> it.getDelayNanos() > limitNanos;
     boolean isLateWindow = isWidespread(isLate, MAX_LATE_FRACTION);
     double maxFraction = isFullyProbed ? MAX_LATE_FRACTION : MAX_UNPROBED_LATE_FRACTION;
+    lackedInstance |= absentNodeIds.stream().anyMatch(this::mayDependOn);
     needsFrequentProbes =
         isLateWindow
+            && !lackedInstance
             && isWidespread(it -> isUnexplained(it, limitNanos, stalls, false), maxFraction);
     boolean regresses =
         (isLateWindow && occupiesThread)
@@ -189,6 +206,7 @@ final class RegressionJudge {
     }
     wasOnTime = !samples.isEmpty() && !isLateWindow;
     lastLimitNanos = limitNanos;
+    lackedInstance = false;
     samples.clear();
     window = new Period(nowNanos);
     windowNanos = Math.min(2 * windowNanos, MAX_WINDOW_NANOS);
