@@ -20,9 +20,13 @@ import org.baton.checker.history.HistoryEvent.Finished;
 import org.baton.checker.history.HistoryEvent.Identified;
 import org.baton.checker.history.HistoryEvent.IndexSkipped;
 import org.baton.checker.history.HistoryEvent.LeaveRequested;
+import org.baton.checker.history.HistoryEvent.NameOpened;
+import org.baton.checker.history.HistoryEvent.NamedDelivery;
+import org.baton.checker.history.HistoryEvent.NamedSend;
 import org.baton.checker.history.HistoryEvent.Resolved;
 import org.baton.checker.history.HistoryEvent.Restarted;
 import org.baton.checker.history.HistoryEvent.Restored;
+import org.baton.checker.history.HistoryEvent.RetirementRequested;
 import org.baton.checker.history.HistoryEvent.RolesChanged;
 import org.baton.checker.history.HistoryEvent.SequenceSkipped;
 import org.baton.checker.history.HistoryEvent.SnapshotTaken;
@@ -84,6 +88,26 @@ final class EventCodec {
                   .putLong(e.generation())
                   .putLong(e.recoveredIndex())
                   .putLong(e.forced() ? 1 : 0);
+          case NameOpened e ->
+              out.putLong(40)
+                  .putLong(e.requestNanos())
+                  .putLong(e.owner())
+                  .putString(e.name())
+                  .putLong(e.number());
+          case RetirementRequested e -> out.putLong(41).putString(e.name());
+          case NamedSend e ->
+              out.putLong(42)
+                  .putLong(e.owner())
+                  .putLong(e.number())
+                  .putLong(e.payloadHash())
+                  .putString(e.stage().name());
+          case NamedDelivery e ->
+              out.putLong(43)
+                  .putLong(e.index())
+                  .putLong(e.senderId())
+                  .putString(e.name())
+                  .putLong(e.number())
+                  .putLong(e.payloadHash());
           case Ticked e -> out.putLong(30).putLong(e.deliveredIndex()).putLong(e.timestampMicros());
           case TimeDecreased e ->
               out.putLong(31)
@@ -121,6 +145,18 @@ final class EventCodec {
       case 16 ->
           new Restarted(
               time, in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong() != 0);
+      case 40 -> new NameOpened(time, in.getLong(), in.getLong(), readString(in), in.getLong());
+      case 41 -> new RetirementRequested(time, readString(in));
+      case 42 ->
+          new NamedSend(
+              time,
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              NamedSend.Stage.valueOf(readString(in)));
+      case 43 ->
+          new NamedDelivery(
+              time, in.getLong(), in.getLong(), readString(in), in.getLong(), in.getLong());
       case 17 -> new SwapListed(time, readSwap(in));
       case 30 -> new Ticked(time, in.getLong(), in.getLong());
       case 31 -> new TimeDecreased(time, in.getLong(), in.getLong(), in.getLong());

@@ -16,6 +16,7 @@ import org.baton.api.Departure;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
+import org.baton.api.NamedSender;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.api.Resolution;
@@ -219,6 +220,16 @@ public final class StackMember implements ManagedMember {
   @Override
   public boolean awaitCapacity(int payloadBytes, Duration timeout) throws InterruptedException {
     return sendQueue.awaitCapacity(payloadBytes, timeout);
+  }
+
+  @Override
+  public CompletableFuture<NamedSender> openSender(String name) {
+    return sendQueue.getNames().openSender(name);
+  }
+
+  @Override
+  public Map<String, Long> getSenderNames() {
+    return modules.node().getConsumer().collectSenderNames();
   }
 
   @Override

@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Application;
 import org.baton.api.Departure;
+import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.Message;
@@ -32,6 +34,7 @@ import org.baton.checker.FinalViews;
 import org.baton.checker.history.History;
 import org.baton.checker.history.HistoryRecorder;
 import org.baton.checker.history.MemoryHistorySink;
+import org.baton.checker.history.RecordedSender;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.join.StartMode;
@@ -54,6 +57,7 @@ public final class SimulatedMember {
   private final HistoryRecorder recorder;
   private final SimulatedApplication application;
   private final StackMember member;
+  private final Member renumberedMember;
   private final List<CompletableFuture<?>> requests = new ArrayList<>();
   private @Nullable MemberStatus statusAtCrash;
   private Set<Long> recordedVoterIdsAtCrash = Set.of();
@@ -79,7 +83,8 @@ public final class SimulatedMember {
     application = new SimulatedApplication(cluster, this);
     Application callbacks = new CrashFilter(recorder.wrap(application));
     member = StackMember.start(self, config, callbacks, process, mode);
-    recorder.attach(member);
+    renumberedMember = cluster.getUnnamedSequences().wrapMember(member);
+    recorder.attach(renumberedMember);
     process.start(member);
   }
 
@@ -148,6 +153,20 @@ public final class SimulatedMember {
     CompletableFuture<SwapRecord> result = recorder.swap(request);
     requests.add(result);
     cluster.reportMilestone(Milestone.SWAP_REQUESTED, this);
+    return result;
+  }
+
+  public CompletableFuture<RecordedSender> openSender(String name) {
+    return addRequest(recorder.openSender(name));
+  }
+
+  public Map<String, Long> getSenderNames() {
+    return member.getSenderNames();
+  }
+
+  /** The run fails unless {@code result} completes. */
+  <T> CompletableFuture<T> addRequest(CompletableFuture<T> result) {
+    requests.add(result);
     return result;
   }
 
@@ -236,7 +255,7 @@ public final class SimulatedMember {
   /** Records the first final resolution of each of {@code ids}, and the new swap outcomes. */
   void recordFinalAnswers(List<MessageId> ids) {
     for (MessageId id : ids) {
-      if (!resolvedIds.contains(id) && member.resolve(id) != Resolution.PENDING) {
+      if (!resolvedIds.contains(id) && renumberedMember.resolve(id) != Resolution.PENDING) {
         resolvedIds.add(id);
         resolve(id);
       }
@@ -296,7 +315,7 @@ public final class SimulatedMember {
               .formatted(this, sentSequence, getAcceptedSequence()));
     }
     return hasPendingRequest()
-        ? Optional.of(this + " has a swap or a barrier without result")
+        ? Optional.of(this + " has a request without result")
         : Optional.empty();
   }
 
@@ -329,7 +348,7 @@ public final class SimulatedMember {
 
     @Override
     public void onMessage(Message message) {
-      runUnlessCrashed(() -> next.onMessage(message));
+      runUnlessCrashed(() -> next.onMessage(cluster.getUnnamedSequences().wrapMessage(message)));
     }
 
     @Override

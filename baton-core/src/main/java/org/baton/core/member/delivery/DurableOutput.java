@@ -12,6 +12,7 @@ import org.baton.core.member.service.DurabilityGate;
 import org.baton.core.node.execution.AcceptanceMonitor;
 import org.baton.core.platform.Platform;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.slot.NameTable;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
@@ -95,8 +96,9 @@ public final class DurableOutput implements DurabilityGate.Output {
     return barriers;
   }
 
-  void setLacksSecondCopy(boolean value) {
-    sendQueue.setLacksSecondCopy(value);
+  void applyState(GroupState state) {
+    sendQueue.getNames().setLevel(state.getLevel());
+    sendQueue.setLacksSecondCopy(state.lacksSecondCopy());
   }
 
   void setArchiveMembers(List<ArchiveMember> members) {
@@ -139,7 +141,13 @@ public final class DurableOutput implements DurabilityGate.Output {
   }
 
   @Override
-  public void onAccepted(long sequence, long firstIndex, long lastIndex) {
+  public void onOwnersChanged(NameTable names, boolean isAfterGap) {
+    sendQueue.getNames().applyOwners(names, isAfterGap);
+  }
+
+  @Override
+  public void onAccepted(long sequence, long firstIndex, long lastIndex, NameTable names) {
+    sendQueue.getNames().applyAcceptance(names, sequence);
     sendQueue.acceptUpTo(sequence, firstIndex, lastIndex);
   }
 

@@ -22,6 +22,7 @@ import org.baton.core.platform.Platform;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.EventSlots;
+import org.baton.core.slot.SenderNames;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
@@ -86,7 +87,8 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
         START.state(),
         Map.of(SELF.id(), 1L),
         Optional.empty(),
-        0);
+        0,
+        SenderNames.NONE);
   }
 
   /** On a follower, the protocol thread can terminate before the node thread ends its batch. */
