@@ -10,6 +10,7 @@ system_requirements=(mvn:maven npm:npm gcc:gcc /usr/include/stdio.h:libc6-dev /u
 # These are extracted to tools_directory, which needs no privileges and starts no service.
 tool_requirements=(
   shellcheck:shellcheck spin:spin black:black flake8:flake8 mypy:mypy promtool:prometheus
+  clang-format:clang-format clang-tidy:clang-tidy
 )
 [[ -n ${CHROMIUM:-} ]] || tool_requirements+=(chromium:chromium)
 [[ $OSTYPE != linux* ]] || tool_requirements+=(ip:iproute2 nft:nftables)

@@ -36,7 +36,9 @@ class LocalGroup(ExitStack):
     def get_socket_path(self, name: str) -> Path:
         return self._directory / f"{name}.sock"
 
-    def start_daemon(self, name: str, *options: str, has_socket: bool = True) -> None:
+    def start_daemon(
+        self, name: str, *options: str, has_socket: bool = True, port: int = 0
+    ) -> None:
         """With `has_socket`, return when the daemon listens on it."""
         path = self.get_socket_path(name)
         path.unlink(missing_ok=True)
@@ -44,7 +46,7 @@ class LocalGroup(ExitStack):
             "member",
             f"--group={GROUP}",
             f"--name={name}",
-            "--bind=127.0.0.1:0",
+            f"--bind=127.0.0.1:{port}",
             f"--credentials={self.credentials}",
             f"--data-directory={self._directory / name}",
             "--allow-volatile-data-directory",

@@ -1,5 +1,7 @@
 package org.baton.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -10,12 +12,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs the tests in {@code clients/python} against daemons from this build. */
+/** Runs the tests in {@code clients/python} and {@code clients/c} against daemons from this build. */
 class PythonClientTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
-  @Test
-  void pythonTestsPass(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+@ValueSource(strings = {"clients/python", "clients/c"})
+void pythonTestsPass(String clientDirectory, @TempDir Path directory) throws Exception {
     Path home = Path.of(System.getProperty("baton.home"));
     Path log = directory.resolve("output.log");
     List<String> batonCommand =
@@ -27,7 +30,7 @@ class PythonClientTest {
             BatonCommand.class.getName());
     ProcessBuilder builder =
         new ProcessBuilder("python3", "-B", "-m", "unittest")
-            .directory(home.resolve("clients/python").toFile())
+            .directory(home.resolve(clientDirectory).toFile())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile());
     builder.environment().put("BATON_COMMAND", new JsonMapper().writeValueAsString(batonCommand));
