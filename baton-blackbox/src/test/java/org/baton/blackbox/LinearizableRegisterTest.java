@@ -54,7 +54,9 @@ class LinearizableRegisterTest {
     var history = new RegisterHistory(lines);
     System.out.printf(
         "%d writes, %d reads, %d failed barriers, %d violations of local reads in %s%n",
-        history.listOperations("WRITE").stream().filter(it -> it.endNanos() < Long.MAX_VALUE).count(),
+        history.listOperations("WRITE").stream()
+            .filter(it -> it.endNanos() < Long.MAX_VALUE)
+            .count(),
         history.listOperations("READ").size(),
         history.listOperations("NO_MAJORITY").size(),
         history.listViolations("LOCAL_READ").size(),
@@ -106,8 +108,8 @@ class LinearizableRegisterTest {
     network.healPartitions();
     awaitReads();
     requestSwap(others.getFirst());
-Waits.sleepMillis(1000);
-awaitReads();
+    Waits.sleepMillis(1000);
+    awaitReads();
   }
 
   private void startProcesses(Network network) throws IOException {

@@ -80,7 +80,9 @@ final class RegisterHistory {
         Comparator.comparing((Zone zone) -> !zone.isForward()).thenComparing(Zone::minEndNanos);
     for (Zone zone : zones.stream().sorted(order).toList()) {
       var earlier =
-          zone.isForward() ? forwardZones.lastEntry() : forwardZones.lowerEntry(zone.maxStartNanos());
+          zone.isForward()
+              ? forwardZones.lastEntry()
+              : forwardZones.lowerEntry(zone.maxStartNanos());
       if (earlier != null && zone.minEndNanos() < earlier.getValue().maxStartNanos()) {
         conflicts.add(zone + " conflicts with " + earlier.getValue());
       } else if (zone.isForward()) {

@@ -24,10 +24,10 @@ import org.baton.api.ReadBarrierException;
 import org.baton.api.SendResult;
 import org.baton.api.Snapshot;
 
-
 /**
  * A member that writes and reads one replicated register, and prints each operation with the
- * machine's monotonic clock. Each line of its input is the seed of a swap. It exits with that input.
+ * machine's monotonic clock. Each line of its input is the seed of a swap. It exits with that
+ * input.
  */
 final class RegisterProcess {
   static final String GROUP = "register";
@@ -41,8 +41,6 @@ final class RegisterProcess {
     public void onMessage(Message message) {
       value = message.payload().getLong();
     }
-
-    
 
     @Override
     public Snapshot takeSnapshot() {

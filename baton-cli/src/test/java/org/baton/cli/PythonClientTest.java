@@ -1,24 +1,25 @@
 package org.baton.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs the tests in {@code clients/python} and {@code clients/c} against daemons from this build. */
+/**
+ * Runs the tests in {@code clients/python} and {@code clients/c} against daemons from this build.
+ */
 class PythonClientTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   @ParameterizedTest
-@ValueSource(strings = {"clients/python", "clients/c"})
-void pythonTestsPass(String clientDirectory, @TempDir Path directory) throws Exception {
+  @ValueSource(strings = {"clients/python", "clients/c"})
+  void pythonTestsPass(String clientDirectory, @TempDir Path directory) throws Exception {
     Path home = Path.of(System.getProperty("baton.home"));
     Path log = directory.resolve("output.log");
     List<String> batonCommand =
