@@ -109,11 +109,6 @@ class LaggingNodeTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "H80: the majority waits for a laggard that has skipped, and whose keepers are gone",
-      failure =
-          "\\[violations with seed 1\\] Expecting empty but was: \\[(crash_removal_within_5_s: [^,]*"
-              + " installed a view without it: ([\\d.]+ s|never)(, )?)+\\]")
   void minorityOfAMemoryOnlyGroupMayCrashRightAfterTheEvictionOfASource() {
     crashMinorityAfterEvictionOfSource(false, 2);
   }

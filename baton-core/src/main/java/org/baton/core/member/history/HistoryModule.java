@@ -52,6 +52,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
 
   private final Optional<DiskParts> diskParts;
   private List<Peer> sources = List.of();
+  private boolean hasEntered;
 
   public HistoryModule(
       ModuleContext context,
@@ -138,6 +139,10 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
 
   @Override
   public void onState(GroupState state, Roster roster) {
+    if (!hasEntered && state.durability().isEmpty() && state.membership().findNode(local.self().id()).isPresent()) {
+      keeperBackfill.recordNodeCreation();
+    }
+    hasEntered = true;
     List<Peer> latest = HistorySources.listSources(state, local.self());
     if (!latest.equals(sources)) {
       sources = latest;

@@ -8,7 +8,8 @@ import org.baton.spi.service.Timer;
 
 /**
  * Copies the slots that a long keeper lacks and a lagging member still needs, so that the history
- * outlasts the keepers that first had it.
+ * outlasts the keepers that first had it. The creator of a node does so once, so that a majority of
+ * the nodes has those slots whoever joins.
  */
 final class KeeperBackfill {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
@@ -19,6 +20,7 @@ final class KeeperBackfill {
   private final Timer timer;
   private final Backoff backoff = new Backoff(TIMING.toleratedPauseNanos());
   private boolean isLongKeeper;
+  private boolean isNewKeeper;
   private boolean isCopying;
 
   KeeperBackfill(
@@ -37,8 +39,14 @@ final class KeeperBackfill {
     isLongKeeper = value;
   }
 
+  /** The delay lets the members that keep up consume the slots before this one's admission. */
+  void recordNodeCreation() {
+    isNewKeeper = true;
+    timer.scheduleIfIdle(TIMING.toleratedPauseNanos());
+  }
+
   private void copyNextBatch() {
-    MemoryHistory.Hole hole = isLongKeeper ? history.findHole().orElse(null) : null;
+    MemoryHistory.Hole hole = isLongKeeper || isNewKeeper ? history.findHole().orElse(null) : null;
     isCopying = hole != null;
     if (hole != null) {
       reader.fetchEntries(
@@ -48,6 +56,7 @@ final class KeeperBackfill {
           this::storeEntries,
           _ -> timer.schedule(backoff.recordAttempt(TIMING.getResponseTimeoutNanos())));
     } else {
+      isNewKeeper = false;
       reader.discardBatches();
       if (isLongKeeper) {
         // A gap in this member's own stream leaves a new hole.

@@ -70,7 +70,8 @@ final class Lane implements RepairableLane {
     return writerId;
   }
 
-  long getOrderedPosition() {
+  @Override
+  public long getOrderedPosition() {
     return orderedPosition;
   }
 

@@ -46,6 +46,9 @@ public final class BlockRepair {
     /** The blocks up to this one were known when the current wait began. */
     long overdueSequence;
 
+    /** The lane's known position at that time. */
+    long knownSequence;
+
     // One block at a time measures how late the route is.
     long sampleSequence;
     long sampleStartNanos;
@@ -153,6 +156,14 @@ public final class BlockRepair {
 
   /** A route delivered a block, now stored. {@code wasPulled} tells whether a pull was faster. */
   public void recordPush(Peer source, RepairableLane lane, long sequence, boolean wasPulled) {
+    Gap gap = gaps.get(lane.getWriterId());
+    if (gap != null
+        && sequence <= lane.getOrderedPosition()
+        && lane.getKnownPosition() == gap.knownSequence) {
+      // The route still delivers blocks that this node has skipped. The lane has stopped, so the
+      // group may be waiting for this node.
+      return;
+    }
     if (sequence <= lane.getHeldPosition()) {
       interruptedWriterIds.remove(lane.getWriterId());
     }
@@ -162,7 +173,6 @@ public final class BlockRepair {
     if (wasPulled) {
       timeout.recordWait(timeout.getNanos());
     }
-    Gap gap = gaps.get(lane.getWriterId());
     if (gap != null && sequence <= lane.getHeldPosition()) {
       if (sequence <= gap.sampleSequence) {
         timeout.recordWait(clock.getNanos() - gap.sampleStartNanos);
@@ -213,7 +223,8 @@ public final class BlockRepair {
 
   /** Gives the route one timeout to deliver the next block. */
   private void startWait(Gap gap) {
-    gap.overdueSequence = gap.lane.getKnownPosition();
+    gap.knownSequence = gap.lane.getKnownPosition();
+    gap.overdueSequence = gap.knownSequence;
     gap.requestedSequences.clear();
     gap.pull.resetAttempts();
     boolean hasSlowParent = slowParentIds.contains(gap.lane.getParentId());

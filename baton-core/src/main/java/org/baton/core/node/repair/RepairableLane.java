@@ -4,6 +4,8 @@ package org.baton.core.node.repair;
 public interface RepairableLane {
   long getWriterId();
 
+  long getOrderedPosition();
+
   /** Returns the end of the prefix without gaps. */
   long getHeldPosition();
 

@@ -45,6 +45,11 @@ class BlockRepairTest {
     }
 
     @Override
+    public long getOrderedPosition() {
+      return 0;
+    }
+
+    @Override
     public long getHeldPosition() {
       return heldPosition;
     }
