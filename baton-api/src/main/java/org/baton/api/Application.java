@@ -80,6 +80,19 @@ public interface Application {
   }
 
   /**
+   * Offers state that this application has saved by itself. A joiner then loads it and receives
+   * every later callback from the group's history, instead of a snapshot. It still joins as a new
+   * member. Called once, before the member starts.
+   *
+   * <p>It gets {@link #restore} as usual if the checkpoint is from another group or an abandoned
+   * history, if that history is gone, or if this member restarts the group. Should the history be
+   * lost during the replay, {@code restore} follows the replayed callbacks.
+   */
+  default Optional<Checkpoint> findCheckpoint() {
+    return Optional.empty();
+  }
+
+  /**
    * Tells whether {@code baton send} may multicast as this member. Such a message takes one of the
    * member's sequence numbers, and reaches every application. Called once, before the member
    * starts.

@@ -8,8 +8,8 @@ public interface Message {
   long index();
 
   /**
-   * Returns a new object from which a subscriber or a checkpoint can resume. Store it with the
-   * state that includes this message and no later callback.
+   * Returns a new object from which a subscriber or a {@link Checkpoint} can resume. Store it with
+   * the state that includes this message and no later callback.
    */
   default MessagePosition position() {
     return MessagePosition.NONE.withIndex(index());

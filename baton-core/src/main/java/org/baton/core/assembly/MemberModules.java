@@ -107,16 +107,29 @@ record MemberModules(
     HistoryModule history =
         stack.install(
             FixedModule.HISTORY,
-            context ->
-                new HistoryModule(
-                    context,
-                    local,
-                    protocolExecutor,
-                    deliveryQueue.getBacklog(),
-                    output.getMemoryHistory(),
-                    output.getHistoryFeed(),
-                    retention,
-                    terminator));
+            context -> {
+              var module =
+                  new HistoryModule(
+                      context,
+                      local,
+                      protocolExecutor,
+                      deliveryQueue.getBacklog(),
+                      output.getMemoryHistory(),
+                      output.getHistoryFeed(),
+                      retention,
+                      terminator);
+              deliveryQueue
+                  .getCheckpoint()
+                  .ifPresent(
+                      it ->
+                          module.replayCheckpoint(
+                              context,
+                              protocolExecutor,
+                              it,
+                              deliveryQueue,
+                              stateTransfer.deferDownload()));
+              return module;
+            });
 
     RestartModule restart =
         stack.install(

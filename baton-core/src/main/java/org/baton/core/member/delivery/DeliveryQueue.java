@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.baton.api.Application;
+import org.baton.api.Checkpoint;
 import org.baton.api.Message;
 import org.baton.api.MessagePosition;
 import org.baton.api.Peer;
@@ -18,17 +20,19 @@ import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.block.BlockReader;
+import org.baton.core.member.history.CheckpointPort;
 import org.baton.core.member.restart.ReplayPort;
 import org.baton.core.member.send.CallbackWaits;
 import org.baton.core.member.transfer.SnapshotDelay;
 import org.baton.core.member.transfer.SnapshotPort;
 import org.baton.core.member.transfer.SnapshotPosition;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.state.ArchivePosition;
 import org.baton.core.timing.TickInterval;
 import org.jspecify.annotations.Nullable;
 
 /** Runs every callback of the application, in order, on the delivery executor. Thread-safe. */
-public final class DeliveryQueue implements SnapshotPort, ReplayPort {
+public final class DeliveryQueue implements SnapshotPort, ReplayPort, CheckpointPort {
   /** What the member learns from the delivery thread. */
   public interface Observer {
     /** The application is about to receive the first view that contains this member. */
@@ -61,6 +65,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   private final Peer self;
   private final Application application;
   private final long tickIntervalNanos;
+  private final Optional<Checkpoint> checkpoint;
   private final Executor executor;
   private final SnapshotDelay snapshotDelay;
   private final Observer observer;
@@ -101,6 +106,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
     this.application = application;
     this.tickIntervalNanos =
         application.getTickInterval().map(TickInterval::toValidNanos).orElse(0L);
+    this.checkpoint = application.findCheckpoint();
     this.executor = executor;
     this.snapshotDelay = snapshotDelay;
     this.observer = observer;
@@ -133,6 +139,11 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   /** Returns {@link Application#getTickInterval}, or 0. */
   public long getTickIntervalNanos() {
     return tickIntervalNanos;
+  }
+
+  /** Returns {@link Application#findCheckpoint}. */
+  public Optional<Checkpoint> getCheckpoint() {
+    return checkpoint;
   }
 
   public SlotBacklog getBacklog() {
@@ -197,6 +208,27 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
             filter.restore(snapshotPosition.lastIndex(), snapshot);
           }
           backlog.setPosition(snapshotPosition);
+          restored = true;
+        };
+    wakeIfIdle();
+  }
+
+  @Override
+  public synchronized void runReplayStep(long lastIndex, Consumer<Application> step) {
+    restoreStep =
+        () -> {
+          nextIndex = lastIndex + 1;
+          consumedIndex.setOpaque(lastIndex);
+          step.accept(filter);
+        };
+    wakeIfIdle();
+  }
+
+  @Override
+  public synchronized void finishReplay(ArchivePosition position) {
+    restoreStep =
+        () -> {
+          backlog.setPosition(new SnapshotPosition(position.slotIndex(), position.lastIndex()));
           restored = true;
         };
     wakeIfIdle();

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.baton.api.ArchiveMember;
+import org.baton.api.Checkpoint;
 import org.baton.api.Peer;
 import org.baton.api.Snapshot;
 import org.baton.api.Termination;
@@ -23,6 +24,7 @@ import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
+import org.jspecify.annotations.Nullable;
 
 /** Serves this member's part of the history, and fetches what its application or archive lacks. */
 public final class HistoryModule implements ProtocolModule, OwnNode.Events {
@@ -52,6 +54,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
 
   private final Optional<DiskParts> diskParts;
   private List<Peer> sources = List.of();
+  private @Nullable CheckpointReplay checkpointReplay;
 
   public HistoryModule(
       ModuleContext context,
@@ -109,6 +112,17 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     return reader;
   }
 
+  /** Called at most once, with this module's context, before the member starts. */
+  public void replayCheckpoint(
+      ModuleContext context,
+      Executor protocolExecutor,
+      Checkpoint checkpoint,
+      CheckpointPort application,
+      Runnable requestSnapshot) {
+    var ports = new CheckpointReplay.Ports(application, feed, createReader(), requestSnapshot);
+    checkpointReplay = new CheckpointReplay(context, local, protocolExecutor, checkpoint, ports);
+  }
+
   private DiskParts createDiskParts(
       ModuleContext context, Executor protocolExecutor, HistoryRetention retention) {
     return new DiskParts(
@@ -134,6 +148,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     transfer.close();
     memoryHistory.close();
     feed.close();
+    Optional.ofNullable(checkpointReplay).ifPresent(CheckpointReplay::close);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
@@ -42,7 +43,11 @@ final class HistorySources {
 
   private static Predicate<Peer> matchFormerArchives(Durability durability) {
     Set<String> addresses =
-        durability.record().formerArchiveMembers().stream()
+        // A restarting group still lists the archive members of the previous generation.
+        Stream.of(
+                durability.record().formerArchiveMembers(),
+                durability.record().listArchiveMembers())
+            .flatMap(List::stream)
             .map(Peer::address)
             .collect(Collectors.toSet());
     return member -> addresses.contains(member.address());

@@ -64,6 +64,7 @@ public final class StateTransfer implements ProtocolModule {
   private long entrySlot = -1;
   private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
   private int refusalCount;
+  private boolean isDeferred;
   private boolean isLeaving;
   private boolean isProvisional;
 
@@ -83,6 +84,12 @@ public final class StateTransfer implements ProtocolModule {
     attemptTimer = new Timer(context, this::startAttempt);
     replacedDonors = local.counters().register("snapshot_donors_replaced");
     context.subscribe(OwnNode.SERVICE, new GroupEvents());
+  }
+
+  /** Returns what starts the download, which the admission then no longer does. */
+  public Runnable deferDownload() {
+    isDeferred = true;
+    return () -> attemptTimer.schedule(0);
   }
 
   /** Deletes all snapshots. Called when the member terminates. */
@@ -218,7 +225,7 @@ public final class StateTransfer implements ProtocolModule {
       roster = newRoster;
       isProvisional = state.isProvisional();
       state.durability().map(Durability::getOrigin).ifPresent(application::setOrigin);
-      if (first && !application.isRestored()) {
+      if (first && !application.isRestored() && !isDeferred) {
         startAttempt();
       } else if (attempt != null && !isWorthAwaiting(attempt, newRoster)) {
         replaceDonor(Download.Failure.UNREACHABLE, attempt.donor() + ": it is suspected or gone");
