@@ -65,6 +65,16 @@ final class SimulateCommand implements Callable<Integer> {
   private boolean gaps;
 
   @Option(
+      names = "--readers",
+      description = "With --archive: add subscribers, and give most joiners a local checkpoint.")
+  private boolean readers;
+
+  @Option(
+      names = "--clocks",
+      description = "Add ticks, read barriers, and a host whose wall clock is wrong and jumps.")
+  private boolean clocks;
+
+  @Option(
       names = "--overload",
       description =
           "Give work a cost, draw bursts and slow hosts, and check goodput and delivery gaps during them. The defaults become 6..60 members, 1 to 10 per host.")
@@ -83,12 +93,18 @@ final class SimulateCommand implements Callable<Integer> {
         members.map(text -> MEMBER_COUNTS.parseSubrange("--members", text));
     Optional<CountRange> hostSizes =
         membersPerHost.map(text -> HOST_SIZES.parseSubrange("--members-per-host", text));
+    if (readers && !archive) {
+      throw new IllegalArgumentException("--readers needs --archive");
+    }
     if (overload && archive) {
       throw new IllegalArgumentException(
           "--overload and --archive exclude each other; most overload seeds have an archive");
     }
     if (Stream.of(overload, backlog, gaps).filter(it -> it).count() > 1) {
       throw new IllegalArgumentException("--overload, --backlog and --gaps exclude each other");
+    }
+    if (clocks && (overload || marketOpenCase.isPresent())) {
+      throw new IllegalArgumentException("--clocks excludes --overload and --market-open");
     }
     if (overload) {
       seeds.limitThreadsToHeap(
@@ -111,6 +127,8 @@ final class SimulateCommand implements Callable<Integer> {
                 + (archive ? " --archive" : "")
                 + (backlog ? " --backlog" : "")
                 + (gaps ? " --gaps" : "")
+                + (readers ? " --readers" : "")
+                + (clocks ? " --clocks" : "")
                 + (overload ? " --overload" : "")
                 + marketOpenCase.map(name -> " --market-open " + name).orElse("")
                 + members.map(text -> " --members " + text).orElse("")
@@ -142,8 +160,14 @@ final class SimulateCommand implements Callable<Integer> {
     if (backlog) {
       settings = settings.withBacklog();
     }
+    if (clocks) {
+      settings = settings.withClocks();
+    }
     if (gaps) {
       settings = settings.withGaps();
+    }
+    if (readers) {
+      return RandomRun.runWithReaders(seed, settings.withArchive(seed), traceOutput);
     }
     return RandomRun.run(seed, archive ? settings.withArchive(seed) : settings, traceOutput);
   }

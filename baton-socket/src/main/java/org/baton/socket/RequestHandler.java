@@ -14,6 +14,7 @@ final class RequestHandler {
   private final FrameWriter output;
   private final SnapshotRequests snapshots;
   private final ClientProgress progress;
+  private final PendingReplies calls;
   private final PipelinedSender sender;
   private long nextSequence = 1;
 
@@ -29,6 +30,7 @@ final class RequestHandler {
     this.output = output;
     this.snapshots = snapshots;
     this.progress = progress;
+    this.calls = new PendingReplies(output);
     sender =
         member.createPipelinedSender(() -> output.reportAccepted(member.getAcceptedSequence()));
   }
@@ -37,6 +39,7 @@ final class RequestHandler {
     switch (frame.type()) {
       case SEND -> onSend(frame);
       case RESOLVE -> onResolve(frame);
+      case READ_BARRIER -> onReadBarrier(frame);
       case GET_STATUS -> onGetStatus(frame);
       case SNAPSHOT_CHUNK -> snapshots.onChunk(frame);
       case SNAPSHOT_END -> snapshots.onEnd(frame);
@@ -81,6 +84,18 @@ final class RequestHandler {
             .putLong(id.senderId())
             .putLong(id.sequence())
             .putString(member.resolve(id).name()));
+  }
+
+  /**
+   * The callbacks have queued their frames before the barrier completes, so the reply follows them.
+   */
+  private void onReadBarrier(Frame frame) throws ProtocolException {
+    long requestId = frame.getLong();
+    frame.requireEnd();
+    calls.replyWhenComplete(
+        requestId,
+        member.readBarrier(),
+        index -> new FrameBuilder(FrameType.BARRIER_PASSED).putLong(requestId).putLong(index));
   }
 
   private void onGetStatus(Frame frame) throws ProtocolException {

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.HdrHistogram.Histogram;
@@ -134,6 +136,20 @@ public final class HistoryRecorder {
     return resolution;
   }
 
+  /** Calls {@link Member#readBarrier}. */
+  public CompletableFuture<Long> readBarrier() {
+    long requestNanos = clock.getAsLong();
+    return getMember()
+        .readBarrier()
+        .thenApply(
+            index -> {
+              long receivedIndex = Math.min(index, deliveries.getLastIndex());
+              recordEvent(
+                  new HistoryEvent.BarrierPassed(clock.getAsLong(), requestNanos, receivedIndex));
+              return index;
+            });
+  }
+
   /** Calls {@link Member#leave}. */
   public CompletableFuture<Void> leave() {
     recordEvent(new HistoryEvent.LeaveRequested(clock.getAsLong()));
@@ -211,6 +227,19 @@ public final class HistoryRecorder {
               listIds(roles.demoted()),
               deliveries.getLastIndex()));
       application.onRoles(roles);
+    }
+
+    @Override
+    public void onTick(long timestampMicros) {
+      deliveries.recordTimestamp(timestampMicros);
+      deliveries.recordCallback(
+          new HistoryEvent.Ticked(clock.getAsLong(), deliveries.getLastIndex(), timestampMicros));
+      application.onTick(timestampMicros);
+    }
+
+    @Override
+    public Optional<Duration> getTickInterval() {
+      return application.getTickInterval();
     }
 
     @Override

@@ -10,6 +10,7 @@ import org.baton.api.Termination;
 import org.baton.core.member.attachment.MemberPort;
 import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.delivery.DurableOutput;
+import org.baton.core.member.delivery.ReadBarriers;
 import org.baton.core.member.delivery.StatusPublisher;
 import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.member.history.HistoryFeed;
@@ -21,7 +22,6 @@ import org.baton.core.platform.Network;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.MemberReport;
 import org.baton.core.service.NodeRequest;
-import org.baton.core.state.Command;
 import org.baton.core.state.Removal;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.ProtocolStack;
@@ -61,7 +61,7 @@ final class StackDriver implements Network.Receiver {
         new MemoryHistory(local, () -> getModules().node().getDelegation().isDelegate());
     this.output =
         new DurableOutput(
-            local.platform()::nanoTime,
+            local.platform(),
             sendQueue,
             deliveryQueue,
             status,
@@ -77,6 +77,9 @@ final class StackDriver implements Network.Receiver {
     Executor protocolExecutor = lifecycle::executeOnProtocolThread;
     this.swapRequests = new SwapRequests(local, protocolExecutor, modules);
     this.pendingCalls = new PendingCalls(protocolExecutor);
+    status.getBarrierSequence().setListener(() -> protocolExecutor.execute(this::submitBarrier));
+    lifecycle.runAfterTermination(
+        error -> output.getBarriers().markTerminated(String.valueOf(error.getMessage())));
   }
 
   MemberModules getModules() {
@@ -87,8 +90,16 @@ final class StackDriver implements Network.Receiver {
     return status;
   }
 
+  boolean isRestored() {
+    return deliveryQueue.isRestored();
+  }
+
   DurableOutput getOutput() {
     return output;
+  }
+
+  ReadBarriers getBarriers() {
+    return output.getBarriers();
   }
 
   SwapRequests getSwapRequests() {
@@ -255,7 +266,9 @@ final class StackDriver implements Network.Receiver {
           modules.restart().getStatus(),
           collectCounters(),
           nowNanos);
-      status.getResolver().findPendingBarrier().ifPresent(this::submitBarrier);
+      if (status.getBarrierSequence().isPending()) {
+        lifecycle.executeOnProtocolThread(this::submitBarrier);
+      }
     }
     consumer.endBatch();
 
@@ -264,9 +277,10 @@ final class StackDriver implements Network.Receiver {
     }
   }
 
-  private void submitBarrier(long sequence) {
-    var request = new NodeRequest.Submit(new Command.Barrier(local.self().id(), sequence));
-    lifecycle.executeOnProtocolThread(() -> modules.node().submit(request));
+  private void submitBarrier() {
+    modules
+        .node()
+        .submit(new NodeRequest.RequestBarrier(status.getBarrierSequence().beginSubmission()));
   }
 
   private Map<String, Long> collectCounters() {

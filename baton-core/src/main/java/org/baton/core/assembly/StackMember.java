@@ -50,6 +50,8 @@ import org.baton.core.state.Setting;
 import org.baton.core.state.Zones;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.slf4j.Logger;
 
 /**
  * A member on a {@link Platform}. The simulator and the real runtime both run this class.
@@ -58,7 +60,10 @@ import org.baton.core.system.LocalMember;
  * #runOnce} after them, after protocol tasks, and when an alarm is due.
  */
 public final class StackMember implements ManagedMember {
+  private static final Logger LOG = PlainTextLogger.getLogger(StackMember.class);
+
   private final Peer self;
+  private final boolean needsTicks;
   private final String group;
   private final boolean permitsOperatorSends;
   private final SendQueue sendQueue;
@@ -95,6 +100,7 @@ public final class StackMember implements ManagedMember {
             platform.getDeliveryExecutor(),
             snapshotDelay,
             new DeliveryObserver());
+    needsTicks = deliveryQueue.getTickIntervalNanos() > 0;
     deliveryQueue.setMessageListener(tracer::recordDelivery);
     sendQueue.watchCallbacks(
         deliveryQueue::getCallbackPosition,
@@ -157,6 +163,11 @@ public final class StackMember implements ManagedMember {
     return driver.getStatusPublisher().listExecutedDepartures();
   }
 
+  /** Tells whether the application has its state. Thread-safe. */
+  public boolean isRestored() {
+    return driver.isRestored();
+  }
+
   public HistoryFeed getHistoryFeed() {
     return driver.getOutput().getHistoryFeed();
   }
@@ -213,6 +224,11 @@ public final class StackMember implements ManagedMember {
   @Override
   public boolean awaitCapacity(int payloadBytes, Duration timeout) throws InterruptedException {
     return sendQueue.awaitCapacity(payloadBytes, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Long> readBarrier() {
+    return driver.getBarriers().requestRead();
   }
 
   @Override
@@ -367,11 +383,17 @@ public final class StackMember implements ManagedMember {
   private final class DeliveryObserver implements DeliveryQueue.Observer {
     @Override
     public void onJoining() {
+      driver.getBarriers().markJoined();
       lifecycle.beginJoin();
     }
 
     @Override
     public void onJoined(View view) {
+      if (needsTicks && findDurableState().filter(state -> state.getLevel() < 2).isPresent()) {
+        LOG.warn(
+            "{} gets no ticks or timestamps at feature level 1: run 'baton upgrade finalize'",
+            self);
+      }
       lifecycle.completeJoin(view);
     }
 

@@ -52,6 +52,7 @@ public final class Cluster {
   private final Workload workload;
   private final FaultInjector faults;
   private final StepFaults stepFaults = new StepFaults(this);
+  private final Readers readers = new Readers(this);
   private final List<SimulatedMember> members = new ArrayList<>();
   private final Map<Integer, String> inheritedNames = new HashMap<>();
   private final RemovalTimes removalTimes = new RemovalTimes();
@@ -62,6 +63,7 @@ public final class Cluster {
   private final List<String> expectedFailures = new ArrayList<>();
   private final Totals totals = new Totals();
   private BiConsumer<Milestone, SimulatedMember> observer = (_, _) -> {};
+  private Optional<Duration> tickInterval = Optional.empty();
   private boolean evictionForbidden;
   private boolean areUnexplainedEvictionsForbidden;
   private int pendingRejoinCount;
@@ -98,6 +100,10 @@ public final class Cluster {
 
   public StepFaults getStepFaults() {
     return stepFaults;
+  }
+
+  public Readers getReaders() {
+    return readers;
   }
 
   public DirectoryFaults getDirectories() {
@@ -178,6 +184,15 @@ public final class Cluster {
 
   public void addObserver(BiConsumer<Milestone, SimulatedMember> other) {
     observer = observer.andThen(other);
+  }
+
+  /** Makes the applications that start from now on ask for ticks. */
+  public void setTickInterval(Duration interval) {
+    tickInterval = Optional.of(interval);
+  }
+
+  Optional<Duration> getTickInterval() {
+    return tickInterval;
   }
 
   /** Sets the release of the next incarnations at a node. */
@@ -294,7 +309,7 @@ public final class Cluster {
     List<SimulatedDisk> backups = stopped.stream().map(getDirectories()::copyDirectory).toList();
     int incarnationCount = incarnations.size();
     int faultCount = faults.getLog().size();
-    script.run();
+    readers.runAbandoned(script);
     incarnations.subList(incarnationCount, incarnations.size()).clear();
     faults.truncateLog(faultCount);
     faults.count("abandoned_history", members);

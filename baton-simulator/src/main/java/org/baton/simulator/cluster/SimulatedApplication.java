@@ -3,10 +3,12 @@ package org.baton.simulator.cluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
@@ -34,8 +36,11 @@ public final class SimulatedApplication implements Application {
   private @Nullable Termination termination;
   private Consumer<Message> messageObserver = _ -> {};
   private long lastIndex;
+  private long timestampMicros;
+  private long tickCount;
   private long messageCostNanos;
   private boolean failsSnapshots;
+  private boolean isSavingState;
   private long maxLatencyNanos;
   private long joinNanos = Long.MAX_VALUE;
 
@@ -79,6 +84,15 @@ public final class SimulatedApplication implements Application {
     return lastIndex;
   }
 
+  /** Returns the timestamp of the last message or tick. */
+  public long getTimestampMicros() {
+    return timestampMicros;
+  }
+
+  public long getTickCount() {
+    return tickCount;
+  }
+
   /** Returns the longest time from send to delivery since the previous call. */
   public long takeMaxLatencyNanos() {
     long latencyNanos = maxLatencyNanos;
@@ -91,6 +105,14 @@ public final class SimulatedApplication implements Application {
     return termination != null
         && termination.cause() == Termination.Cause.FAILED
         && !termination.detail().matches("\\d+ snapshot requests failed.*" + SNAPSHOT_FAILURE);
+  }
+
+  /** Returns the snapshot of {@code recorder}, which wraps this application, without any fault. */
+  byte[] saveState(Application recorder) {
+    isSavingState = true;
+    byte[] state = SimulatedReader.saveState(recorder);
+    isSavingState = false;
+    return state;
   }
 
   public void setFailsSnapshots(boolean value) {
@@ -110,6 +132,7 @@ public final class SimulatedApplication implements Application {
   public void onMessage(Message message) {
     messageObserver.accept(message);
     lastIndex = message.index();
+    timestampMicros = message.timestampMicros();
     cluster.getWorld().getTrace().updateHash(message.sender().id() + 31 * lastIndex);
     member.getProcess().chargeDelivery();
     member.getProcess().getDeliveryExecutor().consumeTime(messageCostNanos);
@@ -154,6 +177,18 @@ public final class SimulatedApplication implements Application {
   }
 
   @Override
+  public void onTick(long micros) {
+    timestampMicros = micros;
+    tickCount++;
+    cluster.getTotals().add("callbacks", "ticks", 1);
+  }
+
+  @Override
+  public Optional<Duration> getTickInterval() {
+    return cluster.getTickInterval();
+  }
+
+  @Override
   public void onRestart(Restart restart) {
     restarts.add(restart);
     cluster.print(member, restart);
@@ -161,20 +196,22 @@ public final class SimulatedApplication implements Application {
 
   @Override
   public Snapshot takeSnapshot() {
-    if (failsSnapshots) {
+    if (failsSnapshots && !isSavingState) {
       throw new IllegalStateException(SNAPSHOT_FAILURE);
     }
     long index = lastIndex;
-    cluster.print(member, "takes a snapshot at index " + index);
-    cluster.reportMilestone(Milestone.SNAPSHOT_TAKEN, member);
-    return output -> output.write(createState(index));
+    if (!isSavingState) {
+      cluster.print(member, "takes a snapshot at index " + index);
+      cluster.reportMilestone(Milestone.SNAPSHOT_TAKEN, member);
+    }
+    return output -> output.write(createState(cluster, index));
   }
 
   @Override
   public void restore(long index, InputStream snapshot) throws IOException {
     lastIndex = index;
     cluster.print(member, "restores a snapshot at index " + index);
-    if (!Arrays.equals(snapshot.readAllBytes(), createState(index))) {
+    if (!Arrays.equals(snapshot.readAllBytes(), createState(cluster, index))) {
       cluster.reportViolation(
           Invariant.REJOIN_AS_NEW_MEMBER.getKey(),
           member + " restored bytes that are not the state at index " + index);
@@ -189,7 +226,7 @@ public final class SimulatedApplication implements Application {
     cluster.onTerminated(member, cause);
   }
 
-  private byte[] createState(long index) {
+  static byte[] createState(Cluster cluster, long index) {
     return new SeededRandom(index).nextBytes(cluster.getSettings().snapshotBytes());
   }
 }

@@ -3,6 +3,7 @@ package org.baton.simulator.cluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Application;
+import org.baton.api.Checkpoint;
 import org.baton.api.Departure;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
@@ -33,6 +35,7 @@ import org.baton.checker.history.HistoryRecorder;
 import org.baton.checker.history.MemoryHistorySink;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.DurableView;
@@ -157,6 +160,14 @@ public final class SimulatedMember {
     return resolution;
   }
 
+  /** Calls {@link Member#readBarrier}, and records the result for the checker. */
+  public CompletableFuture<Long> readBarrier() {
+    requests.removeIf(CompletableFuture::isDone);
+    CompletableFuture<Long> result = recorder.readBarrier();
+    requests.add(result);
+    return result;
+  }
+
   /** Acts as an operator. Only the leader executes the request. */
   public CompletableFuture<Optional<String>> requestEviction(SimulatedMember target) {
     return member.requestEviction(target.getSelf().id(), "an operator evicted it");
@@ -192,7 +203,16 @@ public final class SimulatedMember {
     return hasRequestedShutdown;
   }
 
+  private boolean isRestored() {
+    return member.isRestored();
+  }
+
+  HistoryFeed getHistoryFeed() {
+    return member.getHistoryFeed();
+  }
+
   public CompletableFuture<Restart> forceRestart() {
+    cluster.getReaders().allowAbandonedHistory();
     return member.forceRestart();
   }
 
@@ -287,7 +307,7 @@ public final class SimulatedMember {
               .formatted(this, sentSequence, getAcceptedSequence()));
     }
     return hasPendingRequest()
-        ? Optional.of(this + " has a swap without result")
+        ? Optional.of(this + " has a swap or a barrier without result")
         : Optional.empty();
   }
 
@@ -313,44 +333,71 @@ public final class SimulatedMember {
   /** Hides the callbacks that follow a crash, which a dead process would not run. */
   private final class CrashFilter implements Application {
     private final Application next;
+    private final CheckpointFilter checkpoints;
 
     CrashFilter(Application next) {
       this.next = next;
+      checkpoints =
+          new CheckpointFilter(
+              cluster, SimulatedMember.this, next, SimulatedMember.this::isRestored);
+    }
+
+    @Override
+    public Optional<Checkpoint> findCheckpoint() {
+      return checkpoints.findCheckpoint();
     }
 
     @Override
     public void onMessage(Message message) {
-      runUnlessCrashed(() -> next.onMessage(message));
+      runUnlessCrashed(
+          () -> {
+            Application target = checkpoints.selectTarget();
+            target.onMessage(message);
+            if (target.equals(next)) {
+              cluster.getReaders().offerState(message, () -> application.saveState(next));
+            }
+          });
     }
 
     @Override
     public void onView(View view) {
-      runUnlessCrashed(() -> next.onView(view));
+      runUnlessCrashed(() -> checkpoints.selectTarget().onView(view));
     }
 
     @Override
     public void onSwap(SwapRecord swap) {
-      runUnlessCrashed(() -> next.onSwap(swap));
+      runUnlessCrashed(() -> checkpoints.selectTarget().onSwap(swap));
     }
 
     @Override
     public void onRoles(Roles roles) {
-      runUnlessCrashed(() -> next.onRoles(roles));
+      runUnlessCrashed(() -> checkpoints.selectTarget().onRoles(roles));
+    }
+
+    @Override
+    public void onTick(long timestampMicros) {
+      runUnlessCrashed(() -> checkpoints.selectTarget().onTick(timestampMicros));
+    }
+
+    @Override
+    public Optional<Duration> getTickInterval() {
+      return next.getTickInterval();
     }
 
     @Override
     public void onRestart(Restart restart) {
-      runUnlessCrashed(() -> next.onRestart(restart));
+      runUnlessCrashed(() -> checkpoints.selectTarget().onRestart(restart));
     }
 
     @Override
     public Snapshot takeSnapshot() {
-      return process.isCrashed() ? _ -> {} : next.takeSnapshot();
+      return process.isCrashed() ? _ -> {} : checkpoints.selectTarget().takeSnapshot();
     }
 
     @Override
     public void restore(long index, InputStream snapshot) throws IOException {
       if (!process.isCrashed()) {
+        checkpoints.abandonReplay();
         next.restore(index, snapshot);
       }
     }

@@ -44,10 +44,27 @@ public final class RandomRun {
   /** Runs {@code settings}, with the delays and the faults that {@code seed} determines. */
   public static Outcome run(
       long seed, RunSettings settings, @Nullable Consumer<String> traceOutput) {
+    return run(seed, settings, _ -> {}, traceOutput);
+  }
+
+  /** Adds subscribers and local checkpoints to {@code settings}, which must have an archive. */
+  public static Outcome runWithReaders(
+      long seed, RunSettings settings, @Nullable Consumer<String> traceOutput) {
+    return run(seed, settings, it -> it.getReaders().startRandomReaders(), traceOutput);
+  }
+
+  private static Outcome run(
+      long seed,
+      RunSettings settings,
+      Consumer<Cluster> addition,
+      @Nullable Consumer<String> traceOutput) {
     return new Simulation(seed, settings.cluster(), traceOutput)
         .run(
             cluster -> {
               drawLogSizes(cluster.getWorld(), seed, settings.workload());
+              if (settings.hasClockFaults()) {
+                new ClockSchedule(cluster, seed, settings).start();
+              }
               cluster.startInitialMembers();
             },
             cluster -> {
@@ -56,6 +73,7 @@ public final class RandomRun {
                     .getWorld()
                     .setMaxRepairTailBytes(new SeededRandom(seed).choose(SMALL_TAIL_BYTES));
               }
+              addition.accept(cluster);
               AnswerPoller poller = new AnswerPoller(cluster);
               poller.start();
               Runnable schedule =

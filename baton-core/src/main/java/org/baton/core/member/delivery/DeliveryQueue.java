@@ -2,6 +2,8 @@ package org.baton.core.member.delivery;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.baton.api.Application;
 import org.baton.api.Checkpoint;
 import org.baton.api.Message;
@@ -57,6 +60,8 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort, Checkpoint
 
   private record SnapshotRequest(long minSlot, BiConsumer<Application, SnapshotPosition> task) {}
 
+  private record SlotTask(long minSlot, LongConsumer task) {}
+
   @FunctionalInterface
   private interface Step {
     void run() throws IOException;
@@ -75,6 +80,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort, Checkpoint
 
   private final SlotBacklog backlog;
   private final List<SnapshotRequest> snapshotRequests = new ArrayList<>();
+  private final ArrayDeque<SlotTask> slotTasks = new ArrayDeque<>();
   private Consumer<Message> messageListener = _ -> {};
   private @Nullable Step restoreStep;
   private @Nullable Step finalStep;
@@ -105,7 +111,11 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort, Checkpoint
 
     this.application = application;
     this.tickIntervalNanos =
-        application.getTickInterval().map(TickInterval::toValidNanos).orElse(0L);
+        application
+            .getTickInterval()
+            .map(TickInterval::requireValid)
+            .map(Duration::toNanos)
+            .orElse(0L);
     this.checkpoint = application.findCheckpoint();
     this.executor = executor;
     this.snapshotDelay = snapshotDelay;
@@ -182,6 +192,15 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort, Checkpoint
   public synchronized void runBetweenSlots(
       long minSlot, BiConsumer<Application, SnapshotPosition> task) {
     snapshotRequests.add(new SnapshotRequest(minSlot, task));
+    wakeIfIdle();
+  }
+
+  /**
+   * Passes the index of the last message to {@code task}, once the application has received all of
+   * {@code minSlot}. It never runs after a dropped callback. Tasks run in the order of the calls.
+   */
+  synchronized void runAfterSlot(long minSlot, LongConsumer task) {
+    slotTasks.add(new SlotTask(minSlot, task));
     wakeIfIdle();
   }
 
@@ -375,6 +394,10 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort, Checkpoint
       nextSnapshotSlot = Math.min(nextSnapshotSlot, request.minSlot());
     }
     SnapshotPosition position = backlog.skipEmptySlots(nextSnapshotSlot);
+    if (!slotTasks.isEmpty() && slotTasks.element().minSlot() <= position.slotIndex()) {
+      LongConsumer task = slotTasks.remove().task();
+      return () -> task.accept(position.lastIndex());
+    }
     for (int i = 0; i < snapshotRequests.size(); i++) {
       if (snapshotRequests.get(i).minSlot() <= position.slotIndex()) {
         SnapshotRequest request = snapshotRequests.remove(i);

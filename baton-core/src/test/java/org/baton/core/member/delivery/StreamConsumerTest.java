@@ -161,7 +161,7 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
         new StreamConsumer(
             local,
             new DurableOutput(
-                () -> 0,
+                local.platform(),
                 sends,
                 queue,
                 new StatusPublisher(),

@@ -1,0 +1,193 @@
+package org.baton.simulator.cluster;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.baton.api.Message;
+import org.baton.api.SubscriptionException;
+import org.baton.checker.history.History;
+import org.baton.simulator.cluster.SimulatedReader.SavedState;
+import org.baton.simulator.platform.SeededRandom;
+
+/**
+ * The subscribers and local checkpoints of a run. Both start from states that applications have
+ * saved. A run has none unless it calls {@link #saveStates}.
+ */
+public final class Readers {
+  static final String CHECK = "subscription";
+
+  private static final int FIRST_READER_INDEX = 10_000;
+  private static final int MAX_RUNNING_COUNT = 3;
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(60);
+
+  private final Cluster cluster;
+  private final List<SavedState> states = new ArrayList<>();
+  private final List<SimulatedReader> readers = new ArrayList<>();
+  private final List<SimulatedSubscriber> subscribers = new ArrayList<>();
+  private SeededRandom random = new SeededRandom(0);
+  private SubscriberNetwork network;
+  private double saveRate;
+  private boolean isRandom;
+  private boolean mayAbandonHistory;
+  private long firstAbandonedGeneration = Long.MAX_VALUE;
+  private Optional<SavedState> nextCheckpoint = Optional.empty();
+
+  Readers(Cluster cluster) {
+    this.cluster = cluster;
+    network = new SubscriberNetwork(cluster, random);
+  }
+
+  /** Makes the applications save their state after this share of their messages. */
+  public void saveStates(double rate) {
+    saveRate = rate;
+  }
+
+  /** Starts, stops and replaces subscribers at random, and offers checkpoints to most joiners. */
+  public void startRandomReaders() {
+    random = cluster.getWorld().splitRandom();
+    network = new SubscriberNetwork(cluster, random);
+    isRandom = true;
+    saveStates(0.01);
+    disturbSubscribers();
+  }
+
+  /** Starts a subscriber from the last saved state. */
+  public SimulatedSubscriber startSubscriber() {
+    return startSubscriber(states.getLast());
+  }
+
+  /** Gives the last saved state to each member that starts from now on. */
+  public void offerLastState() {
+    nextCheckpoint = Optional.of(states.getLast());
+  }
+
+  /** Returns the sum of a counter of {@link org.baton.subscriber.SubscriberServer}. */
+  public long sumCounter(String name) {
+    return network.sumCounter(name);
+  }
+
+  private SimulatedSubscriber startSubscriber(SavedState start) {
+    subscribers.add(new SimulatedSubscriber(cluster, start));
+    return subscribers.getLast();
+  }
+
+  private void disturbSubscribers() {
+    if (!isRandom) {
+      return;
+    }
+    List<SimulatedSubscriber> running = listRunning();
+    if (running.size() < MAX_RUNNING_COUNT) {
+      selectState().ifPresent(this::startSubscriber);
+    } else if (random.nextBoolean(0.1)) {
+      random.choose(running).getSubscription().close();
+    } else if (random.nextBoolean(0.3)) {
+      random.choose(running).stopFor(Duration.ofNanos(random.nextNanos(100, 10_000)));
+    }
+    cluster.schedule(random.nextNanos(200, 2000), this::disturbSubscribers);
+  }
+
+  private List<SimulatedSubscriber> listRunning() {
+    return subscribers.stream().filter(SimulatedSubscriber::isRunning).toList();
+  }
+
+  /** Prefers recent states. */
+  private Optional<SavedState> selectState() {
+    return states.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            states.reversed().get((int) random.nextLogUniform(1, states.size() + 0.5) - 1));
+  }
+
+  Optional<SavedState> selectCheckpoint() {
+    return isRandom && random.nextBoolean(0.8) ? selectState() : nextCheckpoint;
+  }
+
+  /** Called in the callback for {@code message}. */
+  void offerState(Message message, Supplier<byte[]> state) {
+    if (saveRate > 0 && random.nextBoolean(saveRate)) {
+      var position = message.position();
+      states.add(new SavedState(position, state.get(), isAbandoned(position.generation())));
+    }
+  }
+
+  SimulatedReader addReader(SavedState start) {
+    readers.add(new SimulatedReader(cluster, FIRST_READER_INDEX + readers.size(), start));
+    return readers.getLast();
+  }
+
+  SubscriberNetwork getNetwork() {
+    return network;
+  }
+
+  SeededRandom getRandom() {
+    return random;
+  }
+
+  /** The group may lose delivered messages. */
+  void allowAbandonedHistory() {
+    mayAbandonHistory = true;
+  }
+
+  /** The generations that start during {@code script} are abandoned afterwards. */
+  void runAbandoned(Runnable script) {
+    allowAbandonedHistory();
+    firstAbandonedGeneration =
+        1
+            + cluster.getIncarnations().stream()
+                .flatMap(it -> it.getApplication().getRestarts().stream())
+                .mapToLong(it -> it.generation())
+                .max()
+                .orElse(1);
+    script.run();
+    firstAbandonedGeneration = Long.MAX_VALUE;
+  }
+
+  /** Tells whether {@code generation} is running now, and about to be abandoned. */
+  boolean isAbandoned(long generation) {
+    return generation >= firstAbandonedGeneration;
+  }
+
+  /** In a group that has drained, each subscriber must reach its end, or fail with a cause. */
+  void demandProgress() {
+    isRandom = false;
+    long lastIndex =
+        cluster.listActive().stream()
+            .mapToLong(it -> it.getApplication().getLastIndex())
+            .max()
+            .orElse(0);
+    Supplier<Optional<SimulatedSubscriber>> laggard =
+        () ->
+            listRunning().stream()
+                .filter(it -> it.getLastIndex() != lastIndex || it.hasReadAbandonedHistory())
+                .findFirst();
+    if (!cluster.runUntil(() -> laggard.get().isEmpty(), CATCH_UP_TIMEOUT)) {
+      cluster.reportViolation(CHECK, laggard.get().orElseThrow() + " lacks index " + lastIndex);
+    }
+  }
+
+  /** Ends the subscribers, and returns the histories that the checker can compare. */
+  List<History> finishHistories() {
+    isRandom = false;
+    for (SimulatedSubscriber subscriber : subscribers) {
+      Optional<SubscriptionException> failure = subscriber.findFailure();
+      cluster
+          .getTotals()
+          .add("readers", failure.map(it -> it.getReason().name()).orElse("subscribers"), 1);
+      failure
+          .filter(it -> !isExplained(it.getReason()))
+          .ifPresent(it -> cluster.reportViolation(CHECK, subscriber + " failed with " + it));
+      subscriber.getSubscription().close();
+    }
+    return readers.stream()
+        .filter(it -> !it.isAbandoned())
+        .map(SimulatedReader::readHistory)
+        .toList();
+  }
+
+  private boolean isExplained(SubscriptionException.Reason reason) {
+    return reason == SubscriptionException.Reason.HISTORY_TRIMMED
+        || (reason == SubscriptionException.Reason.HISTORY_ABANDONED && mayAbandonHistory);
+  }
+}
