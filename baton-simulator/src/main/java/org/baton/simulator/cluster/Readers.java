@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.baton.api.Message;
 import org.baton.api.SubscriptionException;
 import org.baton.checker.history.History;
+import org.baton.core.platform.Release;
 import org.baton.simulator.cluster.SimulatedReader.SavedState;
 import org.baton.simulator.platform.SeededRandom;
 
@@ -187,7 +188,11 @@ public final class Readers {
   }
 
   private boolean isExplained(SubscriptionException.Reason reason) {
-    return reason == SubscriptionException.Reason.HISTORY_TRIMMED
-        || (reason == SubscriptionException.Reason.HISTORY_ABANDONED && mayAbandonHistory);
+    return switch (reason) {
+      case HISTORY_TRIMMED -> true;
+      case HISTORY_ABANDONED -> mayAbandonHistory;
+      case UNSUPPORTED -> cluster.getSettings().release().maxLevel() == Release.FIRST_LEVEL;
+      default -> false;
+    };
   }
 }
