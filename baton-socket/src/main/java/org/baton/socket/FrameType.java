@@ -16,6 +16,10 @@ enum FrameType {
   RESTORED(10),
   CONSUMED(11),
   READ_BARRIER(12),
+  OPEN_NAME(24),
+  SEND_NAMED(25),
+  RETIRE_NAME(26),
+  DISCARD_REFUSED(27),
 
   ERROR(64),
   WELCOME(65),
@@ -32,7 +36,10 @@ enum FrameType {
   TERMINATED(76),
   CALL_FAILED(77),
   TICK(78),
-  BARRIER_PASSED(79);
+  BARRIER_PASSED(79),
+  NAME_OPENED(96),
+  NAME_ACCEPTED(97),
+  NAME_CLOSED(98);
 
   private static final FrameType[] VALUES = values();
 

@@ -7,6 +7,7 @@ import org.baton.api.MessagePosition;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.block.BlockReader;
+import org.baton.core.block.NamedRuns;
 import org.baton.core.state.Command;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,10 @@ public final class ExecutedSlot {
 
     public long getLastSequence() {
       return getFirstSequence() + block.getMessageCount(runIndex) - 1;
+    }
+
+    boolean isNamed() {
+      return block.getTag(runIndex) != NamedRuns.UNNAMED;
     }
   }
 
@@ -181,8 +186,32 @@ public final class ExecutedSlot {
     packedRuns = value;
   }
 
-  /** Returns the sequence of a sender's last message in this slot, or 0. */
+  /** Returns the last sequence that a sender's runs in this slot have taken, or 0. */
   public long findLastSequence(long senderId) {
+    long sequence = findLastDeliveredSequence(senderId);
+    for (SlotEvent event : eventsAfter) {
+      if (event instanceof SlotEvent.RunDropped dropped && dropped.senderId() == senderId) {
+        sequence = Math.max(sequence, dropped.lastSequence());
+      }
+    }
+    return sequence;
+  }
+
+  /** Records the last numbers of the named runs in {@code table}. */
+  void advanceNames(NameTable table) {
+    if (packedRuns != null) {
+      packedRuns.advanceNames(table);
+      return;
+    }
+    for (DeliveredRun run : getRuns()) {
+      if (run.isNamed()) {
+        Block block = run.block();
+        table.tryAdvance(block.getTag(run.runIndex()), block.getLastNumber(run.runIndex()));
+      }
+    }
+  }
+
+  private long findLastDeliveredSequence(long senderId) {
     if (packedRuns != null) {
       return packedRuns.findLastSequence(senderId);
     }
@@ -223,7 +252,12 @@ public final class ExecutedSlot {
       ByteBuffer messages = reader.readRun(run.block(), run.runIndex());
       int messageCount = run.block().getMessageCount(run.runIndex());
       cursor.deliverRun(
-          run.sender(), run.getFirstSequence(), messageCount, messages, messages.position());
+          run.sender(),
+          run.getFirstSequence(),
+          messageCount,
+          run.isNamed(),
+          messages,
+          messages.position());
     }
   }
 }

@@ -8,12 +8,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Application;
 import org.baton.api.Checkpoint;
 import org.baton.api.Departure;
+import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.Message;
@@ -33,6 +35,7 @@ import org.baton.checker.FinalViews;
 import org.baton.checker.history.History;
 import org.baton.checker.history.HistoryRecorder;
 import org.baton.checker.history.MemoryHistorySink;
+import org.baton.checker.history.RecordedSender;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.history.HistoryFeed;
@@ -56,6 +59,7 @@ public final class SimulatedMember {
   private final HistoryRecorder recorder;
   private final SimulatedApplication application;
   private final StackMember member;
+  private final Member renumberedMember;
   private final List<CompletableFuture<?>> requests = new ArrayList<>();
   private @Nullable MemberStatus statusAtCrash;
   private Set<Long> recordedVoterIdsAtCrash = Set.of();
@@ -81,7 +85,8 @@ public final class SimulatedMember {
     application = new SimulatedApplication(cluster, this);
     Application callbacks = new CrashFilter(recorder.wrap(application));
     member = StackMember.start(self, config, callbacks, process, mode);
-    recorder.attach(member);
+    renumberedMember = cluster.getUnnamedSequences().wrapMember(member);
+    recorder.attach(renumberedMember);
     process.start(member);
   }
 
@@ -150,6 +155,20 @@ public final class SimulatedMember {
     CompletableFuture<SwapRecord> result = recorder.swap(request);
     requests.add(result);
     cluster.reportMilestone(Milestone.SWAP_REQUESTED, this);
+    return result;
+  }
+
+  public CompletableFuture<RecordedSender> openSender(String name) {
+    return addRequest(recorder.openSender(name));
+  }
+
+  public Map<String, Long> getSenderNames() {
+    return member.getSenderNames();
+  }
+
+  /** The run fails unless {@code result} completes. */
+  <T> CompletableFuture<T> addRequest(CompletableFuture<T> result) {
+    requests.add(result);
     return result;
   }
 
@@ -247,7 +266,7 @@ public final class SimulatedMember {
   /** Records the first final resolution of each of {@code ids}, and the new swap outcomes. */
   void recordFinalAnswers(List<MessageId> ids) {
     for (MessageId id : ids) {
-      if (!resolvedIds.contains(id) && member.resolve(id) != Resolution.PENDING) {
+      if (!resolvedIds.contains(id) && renumberedMember.resolve(id) != Resolution.PENDING) {
         resolvedIds.add(id);
         resolve(id);
       }
@@ -307,7 +326,7 @@ public final class SimulatedMember {
               .formatted(this, sentSequence, getAcceptedSequence()));
     }
     return hasPendingRequest()
-        ? Optional.of(this + " has a swap or a barrier without result")
+        ? Optional.of(this + " has a request without result")
         : Optional.empty();
   }
 
@@ -352,7 +371,7 @@ public final class SimulatedMember {
       runUnlessCrashed(
           () -> {
             Application target = checkpoints.selectTarget();
-            target.onMessage(message);
+            target.onMessage(cluster.getUnnamedSequences().wrapMessage(message));
             if (target.equals(next)) {
               cluster.getReaders().offerState(message, () -> application.saveState(next));
             }
