@@ -1,6 +1,6 @@
-"""A client of `baton member --socket`. See docs/local-socket.md.
+"""A client of `baton member --socket` and `baton subscriber`. See docs/local-socket.md.
 
-It needs Python 3.11 and nothing else. A Member starts no thread, and is not thread-safe.
+It needs Python 3.11 and nothing else. Its classes start no thread, and are not thread-safe.
 """
 
 import inspect
@@ -48,6 +48,7 @@ class _FrameType(IntEnum):
     RESTORED = 10
     CONSUMED = 11
     READ_BARRIER = 12
+    SUBSCRIBE = 16
     OPEN_NAME = 24
     SEND_NAMED = 25
     RETIRE_NAME = 26
@@ -68,6 +69,10 @@ class _FrameType(IntEnum):
     CALL_FAILED = 77
     TICK = 78
     BARRIER_PASSED = 79
+    HISTORY = 83
+    LOAD_CHECKPOINT = 84
+    SUBSCRIBED = 85
+    SUBSCRIPTION_FAILED = 86
     NAME_OPENED = 96
     NAME_ACCEPTED = 97
     NAME_CLOSED = 98
@@ -88,6 +93,14 @@ class BatonError(Exception):
     def __init__(self, code: str, detail: str) -> None:
         super().__init__(f"{code}: {detail}")
         self.code = code
+
+
+class SubscriptionError(BatonError):
+    """A subscription cannot continue. docs/subscribers.md describes each `code` and its `index`."""
+
+    def __init__(self, code: str, detail: str, index: int) -> None:
+        super().__init__(code, detail)
+        self.index = index
 
 
 class UnhandledRefusalError(RuntimeError):
@@ -213,6 +226,12 @@ class Restore(NamedTuple):
     snapshot: bytes
 
 
+class LoadCheckpoint(NamedTuple):
+    """Load the state that was offered. The next message has the index `last_index + 1`."""
+
+    last_index: int
+
+
 class Restart(NamedTuple):
     generation: int
     recovered_index: int
@@ -226,7 +245,8 @@ class Terminated(NamedTuple):
     detail: str
 
 
-Delivery = Message | Tick | View | SnapshotRequest | Restore | Restart | Terminated
+SequenceEvent = Message | Tick | View | Restart
+Delivery = SequenceEvent | SnapshotRequest | Restore | LoadCheckpoint | Terminated
 Reply = Accepted | Refused | Resolved | Status | BarrierPassed | CallFailed
 NameEvent = NameOpened | NameAccepted | NameClosed
 Event = Delivery | Reply | NameEvent
@@ -278,6 +298,25 @@ def _encode_name(name: str) -> bytes:
 
 def _encode_frame(frame_type: _FrameType, body: bytes) -> bytes:
     return _HEADER.pack(len(body), frame_type) + body
+
+
+def _decode_message(body: bytes) -> Message:
+    index, sender_id, sequence, micros, number, end = _MESSAGE_FIELDS.unpack_from(body)
+    end += _MESSAGE_FIELDS.size
+    name = body[_MESSAGE_FIELDS.size : end].decode() if number else ""
+    return Message(index, sender_id, sequence, body[end:], micros, name, number)
+
+
+def _decode_sequence_event(frame_type: int, fields: _FieldReader) -> SequenceEvent | None:
+    match frame_type:
+        case _FrameType.VIEW:
+            view_id, last_index = fields.read_u64(), fields.read_u64()
+            return View(view_id, last_index, [fields.read_peer() for _ in range(fields.read_u32())])
+        case _FrameType.TICK:
+            return Tick(fields.read_u64())
+        case _FrameType.RESTART:
+            return Restart(fields.read_u64(), fields.read_u64(), fields.read_bool())
+    return None
 
 
 def _is_nested_call() -> bool:
@@ -338,6 +377,16 @@ class _Connection:
     def write_frame(self, frame_type: _FrameType, body: bytes) -> None:
         self.queue_frame(frame_type, body)
         self.flush()
+
+    def exchange_handshake(self, request: _FrameType, group: str, fields: bytes) -> _FieldReader:
+        self.write_frame(request, _U32.pack(PROTOCOL_VERSION) + _encode_string(group) + fields)
+        frame = self.read_frame(None)
+        assert frame is not None
+        self.end_update()
+        frame_type, body = frame
+        if frame_type not in (_FrameType.WELCOME, _FrameType.SUBSCRIBED):
+            raise _decode_error(frame_type, _FieldReader(body))
+        return _FieldReader(body)
 
     def is_output_full(self) -> bool:
         return len(self.output) >= _CHUNK_BYTES
@@ -428,6 +477,9 @@ class Member:
     With `has_state`, handle Restore and answer every SnapshotRequest. Send only after a View that
     contains `peer`; `has_joined` is true from then on. With a `tick_interval`, in seconds, the
     events include each Tick of the group, and the group ticks at least that often.
+
+    `checkpoint` is the result of get_position for state that the application has saved. If the
+    group's history continues it, LoadCheckpoint and the later events take the place of Restore.
     """
 
     def __init__(
@@ -437,6 +489,7 @@ class Member:
         *,
         has_state: bool = True,
         tick_interval: float | None = None,
+        checkpoint: str | None = None,
     ) -> None:
         if tick_interval is not None and not 0.1 <= tick_interval <= 3600:
             raise ValueError(f"tick_interval must be from 0.1 to 3600 s, but is {tick_interval}")
@@ -445,12 +498,15 @@ class Member:
             self._socket.settimeout(None)  # Overrides socket.setdefaulttimeout.
             self._socket.connect(os.fspath(path))
             self._connection = _Connection(self._socket)
-            welcome = self._exchange_hello(group, has_state, round(1000 * (tick_interval or 0)))
+            fields = bytes([has_state]) + _U32.pack(round(1000 * (tick_interval or 0)))
+            fields += _encode_string(checkpoint or "")
+            welcome = self._connection.exchange_handshake(_FrameType.HELLO, group, fields)
         except BaseException:
             self.close()
             raise
         self.peer = welcome.read_peer()
         self.has_joined = False
+        self._position_prefix = ""
         self._buffer_bytes = welcome.read_u32()
         self._accepted_sequence = 0
         self._last_sequence = 0
@@ -499,11 +555,10 @@ class Member:
             frame_type, body = frame
             event: Event | None = None
             if frame_type == _FrameType.MESSAGE:
-                index, sender_id, sequence, micros, number, end = _MESSAGE_FIELDS.unpack_from(body)
-                self._connection.message_index = index
-                end += _MESSAGE_FIELDS.size
-                name = body[_MESSAGE_FIELDS.size : end].decode() if number else ""
-                event = Message(index, sender_id, sequence, body[end:], micros, name, number)
+                event = _decode_message(body)
+                self._connection.message_index = event.delivery_index
+            elif frame_type == _FrameType.HISTORY:
+                self._position_prefix = _FieldReader(body).read_string()
             elif frame_type == _FrameType.RESTORE_CHUNK:
                 self._restore_chunks.append(body)
             elif frame_type == _FrameType.SNAPSHOT_REQUEST:
@@ -534,6 +589,10 @@ class Member:
             self._acknowledgement = _FrameType.SNAPSHOT_CAPTURED, _U64.pack(event.request_id)
             self._connection.update_depth = 0
         return event
+
+    def get_position(self, message: Message) -> str:
+        """Return the position of the last Message, to store with the state that includes it."""
+        return f"{self._position_prefix}{message.delivery_index}"
 
     def has_capacity(self, payload_bytes: int, name: str = "") -> bool:
         """Tell whether a send of `payload_bytes`, perhaps under `name`, fits into the buffer."""
@@ -684,17 +743,6 @@ class Member:
             self._connection.flush()
         return sequence
 
-    def _exchange_hello(self, group: str, has_state: bool, tick_millis: int) -> _FieldReader:
-        hello = _U32.pack(PROTOCOL_VERSION) + _encode_string(group) + bytes([has_state])
-        self._connection.write_frame(_FrameType.HELLO, hello + _U32.pack(tick_millis))
-        frame = self._connection.read_frame(None)
-        assert frame is not None
-        self._connection.end_update()
-        frame_type, body = frame
-        if frame_type != _FrameType.WELCOME:
-            raise _decode_error(frame_type, _FieldReader(body))
-        return _FieldReader(body)
-
     def _send_acknowledgement(self, frame_type: _FrameType, body: bytes) -> None:
         self._connection.begin_update()
         self._connection.queue_frame(frame_type, body)
@@ -725,21 +773,17 @@ class Member:
         if frame_type in _ANSWER_TYPES:
             self._unanswered_count -= 1
             self._queue_next_request()
+        if (event := _decode_sequence_event(frame_type, fields)) is not None:
+            self.has_joined |= isinstance(event, View) and self.peer in event.members
+            return event
         match frame_type:
             case _FrameType.ACCEPTED:
                 return self._accept_sends(fields.read_u64())
-            case _FrameType.VIEW:
-                view_id, last_index = fields.read_u64(), fields.read_u64()
-                members = [fields.read_peer() for _ in range(fields.read_u32())]
-                self.has_joined |= self.peer in members
-                return View(view_id, last_index, members)
             case _FrameType.RESOLVED:
                 message_id = MessageId(fields.read_u64(), fields.read_u64())
                 return Resolved(message_id, fields.read_string())
             case _FrameType.STATUS:
                 return Status(fields.read_bool(), fields.read_u64(), fields.read_u64())
-            case _FrameType.TICK:
-                return Tick(fields.read_u64())
             case _FrameType.BARRIER_PASSED:
                 return BarrierPassed(fields.read_u64(), fields.read_u64())
             case _FrameType.CALL_FAILED:
@@ -760,8 +804,9 @@ class Member:
                 chunks, self._restore_chunks = self._restore_chunks, []
                 self._acknowledgement = _FrameType.RESTORED, b""
                 return Restore(fields.read_u64(), b"".join(chunks))
-            case _FrameType.RESTART:
-                return Restart(fields.read_u64(), fields.read_u64(), fields.read_bool())
+            case _FrameType.LOAD_CHECKPOINT:
+                self._acknowledgement = _FrameType.RESTORED, b""
+                return LoadCheckpoint(fields.read_u64())
             case _FrameType.TERMINATED:
                 return Terminated(fields.read_string(), fields.read_string())
         self._connection.end_update()
@@ -776,7 +821,72 @@ class Member:
         return Accepted(last_sequence)
 
 
+class Subscriber:
+    """One connection to `baton subscriber`, which receives the durable messages without voting.
+
+    `start` is "oldest", "live", an index, or a result of get_position after which to resume. The
+    constructor returns once an archive has accepted it, and waits while the group is down. It and
+    receive_event raise SubscriptionError if the subscription cannot continue.
+    """
+
+    def __init__(
+        self, path: str | os.PathLike[str], group: str, *, name: str, start: int | str
+    ) -> None:
+        self._socket = socket.socket(socket.AF_UNIX)
+        self._position_prefix = ""
+        try:
+            self._socket.settimeout(None)  # Overrides socket.setdefaulttimeout.
+            self._socket.connect(os.fspath(path))
+            self._connection = _Connection(self._socket)
+            fields = _encode_string(name) + _encode_string(str(start))
+            self._connection.exchange_handshake(_FrameType.SUBSCRIBE, group, fields)
+        except BaseException:
+            self.close()
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __iter__(self) -> Iterator[SequenceEvent]:
+        while (event := self.receive_event()) is not None:
+            yield event
+
+    def receive_event(self, timeout: float | None = None) -> SequenceEvent | None:
+        """Return the next event, or None after `timeout` seconds without a frame."""
+        while frame := self._connection.read_frame(timeout):
+            frame_type, body = frame
+            event: SequenceEvent | None = None
+            if frame_type == _FrameType.MESSAGE:
+                event = _decode_message(body)
+            elif frame_type == _FrameType.HISTORY:
+                self._position_prefix = _FieldReader(body).read_string()
+            elif (event := _decode_sequence_event(frame_type, _FieldReader(body))) is None:
+                self._connection.end_update()
+                raise _decode_error(frame_type, _FieldReader(body))
+            # CPython runs no signal handler between an assignment and a return.
+            self._connection.update_depth = 0
+            if event is not None:
+                return event
+        return None
+
+    def get_position(self, message: Message) -> str:
+        """Return the position of the last Message, to store with its effect."""
+        return f"{self._position_prefix}{message.delivery_index}"
+
+    def fileno(self) -> int:
+        """For an event loop. Before each wait, call receive_event(0) until it returns None."""
+        return self._socket.fileno()
+
+    def close(self) -> None:
+        self._socket.close()
+
+
 def _decode_error(frame_type: int, fields: _FieldReader) -> BatonError:
+    if frame_type == _FrameType.SUBSCRIPTION_FAILED:
+        return SubscriptionError(fields.read_string(), fields.read_string(), fields.read_u64())
     if frame_type == _FrameType.ERROR:
         return BatonError(fields.read_string(), fields.read_string())
     return BatonError("PROTOCOL_VIOLATION", f"the daemon sent unexpected frame type {frame_type}")

@@ -53,7 +53,19 @@ class LocalGroup(ExitStack):
         if "--found" in options:
             authorization = ["authorize-founding", str(self._directory / name)]
             subprocess.run([*self._command, *authorization], stdout=subprocess.DEVNULL, check=True)
-        daemon = subprocess.Popen([*self._command, *arguments, *options], stdout=subprocess.DEVNULL)
+        self._start_process(name, [*arguments, *options], has_socket)
+
+    def start_subscriber_daemon(self, name: str, address: str, *options: str) -> Path:
+        """Return the path of its socket."""
+        path = self.get_socket_path(name)
+        arguments = [f"--socket={path}", f"--address={address}", f"--group={GROUP}"]
+        credentials = options or [f"--credentials={self.credentials}"]
+        self._start_process(name, ["subscriber", *arguments, *credentials], True)
+        return path
+
+    def _start_process(self, name: str, arguments: list[str], has_socket: bool) -> None:
+        path = self.get_socket_path(name)
+        daemon = subprocess.Popen([*self._command, *arguments], stdout=subprocess.DEVNULL)
         self._daemons[name] = daemon
         self.callback(daemon.wait)
         self.callback(daemon.kill)

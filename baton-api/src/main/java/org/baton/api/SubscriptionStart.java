@@ -41,4 +41,23 @@ public sealed interface SubscriptionStart {
   static SubscriptionStart after(MessagePosition position) {
     return new After(position);
   }
+
+  /** Parses {@code oldest}, {@code live}, an index, or the position after which to resume. */
+  static SubscriptionStart parse(String text) {
+    String word = text.strip();
+    if (word.equalsIgnoreCase("oldest")) {
+      return oldest();
+    }
+    if (word.equalsIgnoreCase("live")) {
+      return live();
+    }
+    if (word.contains(":")) {
+      return after(MessagePosition.parse(word));
+    }
+    if (!word.matches("-?\\d{1,18}")) {
+      throw new IllegalArgumentException(
+          "start '" + text + "' is not an index, a position, 'oldest' or 'live'");
+    }
+    return atIndex(Long.parseLong(word));
+  }
 }

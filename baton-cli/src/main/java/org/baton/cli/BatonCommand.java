@@ -29,6 +29,7 @@ import org.baton.cli.operator.SignJarsCommand;
 import org.baton.cli.operator.StackCommand;
 import org.baton.cli.operator.StandardOutput;
 import org.baton.cli.operator.StatusCommand;
+import org.baton.cli.operator.SubscriberCommand;
 import org.baton.cli.operator.SwapCommand;
 import org.baton.cli.operator.TailCommand;
 import org.baton.cli.operator.UndrainCommand;
@@ -80,6 +81,7 @@ public final class BatonCommand {
           CredentialsCommand.class,
           AuthorizeFoundingCommand.class,
           MemberCommand.class,
+          SubscriberCommand.class,
           DemoCommand.class,
           ScenarioCommand.class,
           BenchmarkCommand.class,

@@ -10,6 +10,9 @@ final class ClientProgress {
   private volatile long queuedIndex;
   private volatile long consumedIndex;
 
+  /** A snapshot can overtake the reports for the replay after a checkpoint. */
+  private long minReportedIndex;
+
   long getConsumedIndex() {
     return consumedIndex;
   }
@@ -21,6 +24,7 @@ final class ClientProgress {
 
   /** Called before the client can read the end of a snapshot that ends at {@code index}. */
   synchronized void recordRestore(long index) {
+    minReportedIndex = queuedIndex == 0 ? index : minReportedIndex;
     queuedIndex = index;
     consumedIndex = Math.max(consumedIndex, index);
   }
@@ -28,11 +32,13 @@ final class ClientProgress {
   synchronized void onConsumed(Frame frame) throws ProtocolException {
     long index = frame.getLong();
     frame.requireEnd();
-    if (index < consumedIndex || index > queuedIndex) {
+    if (index < minReportedIndex || index > queuedIndex) {
       throw new ProtocolException(
-          "CONSUMED has index %d, expected %d to %d".formatted(index, consumedIndex, queuedIndex));
+          "CONSUMED has index %d, expected %d to %d"
+              .formatted(index, minReportedIndex, queuedIndex));
     }
-    consumedIndex = index;
+    minReportedIndex = index;
+    consumedIndex = Math.max(consumedIndex, index);
   }
 
   /** Called when no further report can arrive. */

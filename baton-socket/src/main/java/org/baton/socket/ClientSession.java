@@ -11,8 +11,10 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Application;
+import org.baton.api.Checkpoint;
 import org.baton.api.Member;
 import org.baton.api.Message;
+import org.baton.api.MessagePosition;
 import org.baton.api.Restart;
 import org.baton.api.Snapshot;
 import org.baton.api.Termination;
@@ -41,10 +43,12 @@ public final class ClientSession implements Application {
   private final Optional<Duration> tickInterval;
   private final ClientProgress progress = new ClientProgress();
   private final FrameWriter output;
+  private final EventFrames events;
   private final SnapshotRequests snapshots;
   private final CompletableFuture<Boolean> inputEnded = new CompletableFuture<>();
   private final CompletableFuture<Boolean> outputEnded = new CompletableFuture<>();
   private volatile boolean hasSuccessor;
+  private Optional<MessagePosition> checkpoint = Optional.empty();
   private final Thread writerThread =
       Thread.ofPlatform().daemon().name("baton-socket-writer").unstarted(this::writeFrames);
 
@@ -59,10 +63,17 @@ public final class ClientSession implements Application {
       Optional<Duration> tickInterval) {
     this.tickInterval = tickInterval;
     this.output = new FrameWriter(version);
+    this.events = new EventFrames(output);
     this.snapshots = new SnapshotRequests(output);
     this.channel = channel;
     this.hasState = hasState;
     this.sendBufferBytes = sendBufferBytes;
+  }
+
+  /** Called during the handshake of a client that stores positions. */
+  void enablePositions(Optional<MessagePosition> checkpointPosition) {
+    events.enablePositions();
+    checkpoint = checkpointPosition;
   }
 
   /** Starts to serve the client. {@code member} must have this session as its application. */
@@ -108,27 +119,23 @@ public final class ClientSession implements Application {
   @Override
   public void onMessage(Message message) {
     progress.recordQueued(message.index());
-    getOutput().addMessage(message);
+    getEvents().onMessage(message);
   }
 
   @Override
   public void onView(View view) {
-    var frame = new FrameBuilder(FrameType.VIEW);
-    frame.putLong(view.id()).putLong(view.index()).putInt(view.members().size());
-    view.members().forEach(frame::putPeer);
-    getOutput().addEvent(frame);
+    getEvents().onView(view);
   }
 
   @Override
   public void onRestart(Restart restart) {
-    var frame = new FrameBuilder(FrameType.RESTART).putLong(restart.generation());
-    getOutput().addEvent(frame.putLong(restart.recoveredIndex()).putBoolean(restart.forced()));
+    getEvents().onRestart(restart);
   }
 
   @Override
   public void onTick(long timestampMicros) {
     if (tickInterval.isPresent()) {
-      getOutput().addEvent(new FrameBuilder(FrameType.TICK).putLong(timestampMicros));
+      getEvents().onTick(timestampMicros);
     }
   }
 
@@ -158,9 +165,19 @@ public final class ClientSession implements Application {
       var frame = new FrameBuilder(FrameType.RESTORE_CHUNK);
       getOutput().addEvent(frame.putBytes(ByteBuffer.wrap(chunk)));
     }
+    awaitRestored(FrameType.RESTORE_END, index);
+  }
+
+  @Override
+  public Optional<Checkpoint> findCheckpoint() {
+    return checkpoint.map(
+        it -> new Checkpoint(it, () -> awaitRestored(FrameType.LOAD_CHECKPOINT, it.index())));
+  }
+
+  private void awaitRestored(FrameType request, long index) {
     progress.recordRestore(index);
     CompletableFuture<?> restored = snapshots.expectRestored();
-    getOutput().addEvent(new FrameBuilder(FrameType.RESTORE_END).putLong(index));
+    getOutput().addEvent(new FrameBuilder(request).putLong(index));
     CompletableFuture.anyOf(restored, inputEnded).join();
   }
 
@@ -183,6 +200,11 @@ public final class ClientSession implements Application {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private EventFrames getEvents() {
+    attachedMember.join();
+    return events;
   }
 
   private FrameWriter getOutput() {

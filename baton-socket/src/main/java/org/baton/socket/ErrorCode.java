@@ -9,6 +9,7 @@ enum ErrorCode {
   UNSUPPORTED_VERSION,
   WRONG_GROUP,
   BUSY,
+  INVALID_ARGUMENT,
   PROTOCOL_VIOLATION;
 
   private static final Logger LOG = PlainTextLogger.getLogger(LocalSocketServer.class);

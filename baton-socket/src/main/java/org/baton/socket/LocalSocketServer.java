@@ -4,10 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.nio.channels.Channels;
-import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
@@ -16,17 +13,17 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
-import jdk.net.ExtendedSocketOptions;
 import org.baton.api.MemberConfig;
+import org.baton.api.MessagePosition;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TickInterval;
+import org.baton.socket.SocketListener.HandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
-/** Authenticates clients on a Unix domain socket, and admits one at a time. */
+/** Admits one client of a Unix domain socket at a time, as the application of a member. */
 public final class LocalSocketServer implements AutoCloseable {
   static final int PROTOCOL_VERSION = 4;
 
@@ -34,29 +31,16 @@ public final class LocalSocketServer implements AutoCloseable {
   static final int OLDEST_VERSION = 3;
 
   private static final Logger LOG = PlainTextLogger.getLogger(LocalSocketServer.class);
-  private static final int HELLO_TIMEOUT_SECONDS = 5;
-  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
   /** A restarted client can connect before the end of its previous connection has been read. */
   private static final int BUSY_TIMEOUT_SECONDS = 1;
 
   private final Path path;
   private final MemberConfig config;
-  private final ServerSocketChannel listener;
-  private final Set<UserPrincipal> allowedUsers;
-  private final Thread acceptorThread;
+  private final SocketListener listener;
   private final BlockingQueue<CompletableFuture<ClientSession>> acceptRequests =
       new LinkedBlockingQueue<>();
   private volatile @Nullable ClientSession currentSession;
-
-  private static final class HandshakeException extends Exception {
-    final ErrorCode code;
-
-    HandshakeException(ErrorCode code, @Nullable String detail) {
-      super(detail);
-      this.code = code;
-    }
-  }
 
   /**
    * Listens on {@code path}.
@@ -67,10 +51,11 @@ public final class LocalSocketServer implements AutoCloseable {
       throws IOException {
     this.path = path;
     this.config = config;
-    listener = SocketFile.bind(path, users.isEmpty() ? "rw-------" : "rw-rw-rw-");
-    allowedUsers = users.isEmpty() ? Set.of(Files.getOwner(path)) : Set.copyOf(users);
-    acceptorThread =
-        Thread.ofPlatform().daemon().name("baton-socket-acceptor").start(this::acceptConnections);
+    var service =
+        new SocketListener.Service(
+            FrameType.HELLO, OLDEST_VERSION, config.group(), this::admitClient);
+    listener = new SocketListener(path, users, service);
+    listener.start();
   }
 
   /**
@@ -86,82 +71,40 @@ public final class LocalSocketServer implements AutoCloseable {
 
   @Override
   public void close() {
-    try (listener) {
-      Files.deleteIfExists(path);
-      acceptorThread.interrupt();
+    try {
+      listener.close();
       closeCurrentSession();
     } catch (IOException e) {
       LOG.warn("Cannot close the socket {}", path, e);
     }
   }
 
-  private void acceptConnections() {
-    try {
-      while (listener.isOpen()) {
-        try {
-          admitClient(listener.accept());
-        } catch (IOException e) {
-          LOG.debug("Cannot accept a client on {}", path, e);
-          Thread.sleep(ACCEPT_RETRY_DELAY);
-        }
-      }
-    } catch (InterruptedException _) {
-      // The server is closed.
+  private boolean admitClient(SocketChannel channel, int version, Frame hello)
+      throws IOException, HandshakeException, InterruptedException {
+    boolean hasState = hello.getBoolean();
+    Optional<Duration> tickInterval =
+        version > OLDEST_VERSION ? readTickInterval(hello) : Optional.empty();
+    var session =
+        new ClientSession(channel, version, hasState, config.sendBufferBytes(), tickInterval);
+    if (version > OLDEST_VERSION && hello.body().hasRemaining()) {
+      session.enablePositions(readCheckpoint(hello));
     }
+    hello.requireEnd();
+    requireNoClient();
+    CompletableFuture<ClientSession> request = acceptRequests.take();
+    closeCurrentSession();
+    currentSession = session;
+    return request.complete(session);
   }
 
-  private void admitClient(SocketChannel channel) throws IOException, InterruptedException {
-    boolean admitted = false;
+  private static Optional<MessagePosition> readCheckpoint(Frame hello)
+      throws ProtocolException, HandshakeException {
     try {
-      authenticateUser(channel);
-      ClientSession session = readHello(channel);
-      requireNoClient();
-      CompletableFuture<ClientSession> request = acceptRequests.take();
-      closeCurrentSession();
-      currentSession = session;
-      admitted = request.complete(session);
-    } catch (HandshakeException e) {
-      channel.write(e.code.reportError(String.valueOf(e.getMessage())).toBuffer());
-    } finally {
-      if (!admitted) {
-        channel.close();
-      }
-    }
-  }
-
-  private void authenticateUser(SocketChannel channel) throws IOException, HandshakeException {
-    UserPrincipal user = channel.getOption(ExtendedSocketOptions.SO_PEERCRED).user();
-    if (!allowedUsers.contains(user)) {
+      return Optional.of(hello.getString()).filter(it -> !it.isEmpty()).map(MessagePosition::parse);
+    } catch (IllegalArgumentException _) {
       throw new HandshakeException(
-          ErrorCode.UNAUTHORIZED, "user " + user + " is not allowed to use this socket");
-    }
-  }
-
-  private ClientSession readHello(SocketChannel channel)
-      throws HandshakeException, InterruptedException {
-    try {
-      Frame hello = readFirstFrame(channel);
-      if (hello == null || hello.type() != FrameType.HELLO) {
-        throw new ProtocolException("the connection did not start with HELLO");
-      }
-      int version = hello.getInt();
-      if (version < OLDEST_VERSION || version > PROTOCOL_VERSION) {
-        throw new HandshakeException(
-            ErrorCode.UNSUPPORTED_VERSION,
-            "HELLO has protocol version %d, expected %d to %d"
-                .formatted(version, OLDEST_VERSION, PROTOCOL_VERSION));
-      }
-      if (!hello.getString().equals(config.group())) {
-        throw new HandshakeException(
-            ErrorCode.WRONG_GROUP, "this member belongs to the group '" + config.group() + "'");
-      }
-      boolean hasState = hello.getBoolean();
-      Optional<Duration> tickInterval =
-          version > OLDEST_VERSION ? readTickInterval(hello) : Optional.empty();
-      hello.requireEnd();
-      return new ClientSession(channel, version, hasState, config.sendBufferBytes(), tickInterval);
-    } catch (ProtocolException e) {
-      throw new HandshakeException(ErrorCode.PROTOCOL_VIOLATION, e.getMessage());
+          ErrorCode.INVALID_ARGUMENT,
+          "the checkpoint is not GROUP_ID:GENERATION:GENERATION_ID:INDEX");
     }
   }
 
@@ -174,22 +117,6 @@ public final class LocalSocketServer implements AutoCloseable {
               TickInterval.requireValid(Duration.ofMillis(Integer.toUnsignedLong(millis))));
     } catch (IllegalArgumentException e) {
       throw new ProtocolException(e.getMessage());
-    }
-  }
-
-  /** A Unix domain socket has no read timeout in Java. Closing the channel ends the task. */
-  private static @Nullable Frame readFirstFrame(SocketChannel channel)
-      throws ProtocolException, InterruptedException {
-    FutureTask<@Nullable Frame> task =
-        new FutureTask<@Nullable Frame>(
-            () -> Frame.readFrom(Channels.newInputStream(channel), Frame.MAX_CLIENT_BODY_BYTES));
-    Thread.ofPlatform().daemon().name("baton-socket-handshake").start(task);
-    try {
-      return task.get(HELLO_TIMEOUT_SECONDS, SECONDS);
-    } catch (TimeoutException _) {
-      throw new ProtocolException("HELLO did not arrive within " + HELLO_TIMEOUT_SECONDS + " s");
-    } catch (ExecutionException _) {
-      throw new ProtocolException(task.exceptionNow().getMessage());
     }
   }
 

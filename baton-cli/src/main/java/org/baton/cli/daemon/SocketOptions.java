@@ -36,7 +36,7 @@ public final class SocketOptions implements DaemonService.Factory {
 
   @Override
   public void validate(MemberConfig config) {
-    if (!lookUpUsers().isEmpty() && path == null) {
+    if (!lookUpUsers(userNames).isEmpty() && path == null) {
       throw new IllegalArgumentException("--socket-users needs --socket");
     }
   }
@@ -45,10 +45,11 @@ public final class SocketOptions implements DaemonService.Factory {
   public Optional<DaemonService> start(MemberConfig config) throws IOException {
     return path == null
         ? Optional.empty()
-        : Optional.of(new SocketService(new LocalSocketServer(path, lookUpUsers(), config)));
+        : Optional.of(
+            new SocketService(new LocalSocketServer(path, lookUpUsers(userNames), config)));
   }
 
-  private Set<UserPrincipal> lookUpUsers() {
+  public static Set<UserPrincipal> lookUpUsers(List<String> userNames) {
     return userNames.stream().map(SocketOptions::lookUpUser).collect(Collectors.toSet());
   }
 

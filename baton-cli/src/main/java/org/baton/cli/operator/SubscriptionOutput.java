@@ -32,23 +32,6 @@ final class SubscriptionOutput {
     remainingCount = count;
   }
 
-  static SubscriptionStart parseStart(String text) {
-    if (text.equalsIgnoreCase("oldest")) {
-      return SubscriptionStart.oldest();
-    }
-    if (text.equalsIgnoreCase("live")) {
-      return SubscriptionStart.live();
-    }
-    if (text.contains(":")) {
-      return SubscriptionStart.after(MessagePosition.parse(text));
-    }
-    if (!text.matches("-?\\d{1,18}")) {
-      throw new IllegalArgumentException(
-          "--from '" + text + "' is not an index, a position, 'oldest' or 'live'");
-    }
-    return SubscriptionStart.atIndex(Long.parseLong(text));
-  }
-
   /** Returns the exit code. */
   int printMessages(SubscriberConfig config, SubscriptionStart start) throws InterruptedException {
     boolean hasStarted = false;

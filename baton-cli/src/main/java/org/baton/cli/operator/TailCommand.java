@@ -65,7 +65,7 @@ public final class TailCommand extends AdminCommand {
     if (start == null) {
       return super.connectAndRun();
     }
-    SubscriptionStart parsed = SubscriptionOutput.parseStart(start);
+    SubscriptionStart parsed = SubscriptionStart.parse(start);
     return new SubscriptionOutput(console, remainingCount)
         .printMessages(createSubscriberConfig(name), parsed);
   }

@@ -26,7 +26,7 @@ public final class SimulatedSubscriber {
         SubscriberClient.start(
             new SubscriberConfig("simulation", "subscriber", seeds, Optional.empty()),
             SubscriptionStart.after(start.position()),
-            reader.getCallbacks(),
+            cluster.getUnnamedSequences().wrapApplication(reader.getCallbacks()),
             new SubscriberClient.Environment(
                 network.createScheduler(Runnable::run),
                 network.createConnector(() -> resumeNanos),

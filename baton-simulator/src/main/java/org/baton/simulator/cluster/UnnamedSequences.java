@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.baton.api.Application;
 import org.baton.api.Member;
 import org.baton.api.Message;
 import org.baton.api.MessageId;
@@ -49,6 +50,18 @@ final class UnnamedSequences {
             new Class<?>[] {Message.class},
             (_, method, arguments) ->
                 method.getName().equals("sequence") ? count : invoke(message, method, arguments));
+  }
+
+  /** Returns an application that passes the results of {@link #wrapMessage} to {@code target}. */
+  Application wrapApplication(Application target) {
+    return (Application)
+        Proxy.newProxyInstance(
+            Application.class.getClassLoader(),
+            new Class<?>[] {Application.class},
+            (_, method, arguments) ->
+                method.getName().equals("onMessage")
+                    ? invoke(target, method, new Object[] {wrapMessage((Message) arguments[0])})
+                    : invoke(target, method, arguments));
   }
 
   private static long addSequence(List<Long> sequences, long result) {
