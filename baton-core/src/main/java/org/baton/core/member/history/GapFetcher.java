@@ -81,7 +81,6 @@ final class GapFetcher {
     clock = context.require(Clock.SERVICE);
     timer = new Timer(context, this::resumeFetching);
     pollTimer = new Timer(context, this::fetchNextBatch);
-    bypassEndNanos = local.platform().nanoTime();
     proxyReader.disableDecompression();
     backlog.countFetchedMessages(local.counters().register("history_messages_fetched"));
   }
@@ -136,6 +135,11 @@ final class GapFetcher {
       cachedEndSlot = batches.getLast().lastSlot();
       backlog.resumeReading(shared.slots);
     } else if (afterSlot < cachedEndSlot || shared.cache.isRefused(afterSlot)) {
+      LOG.info(
+          "{} reads the history by itself, because its node's cache has {} the slot after {}",
+          local.self(),
+          afterSlot < cachedEndSlot ? "lost" : "refused",
+          afterSlot);
       bypassEndNanos = nowNanos + BYPASS_NANOS;
     }
     if (nowNanos - progressNanos > MAX_WAIT_NANOS) {
