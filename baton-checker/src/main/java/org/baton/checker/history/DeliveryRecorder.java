@@ -130,6 +130,7 @@ final class DeliveryRecorder {
     if (index != lastIndex + 1) {
       recordAnomaly(new HistoryEvent.IndexSkipped(clock.getAsLong(), lastIndex + 1, index));
     }
+    recordTimestamp(message.timestampMicros());
     if (message.number() != 0) {
       recordNamedDelivery(message);
       return;
@@ -140,7 +141,6 @@ final class DeliveryRecorder {
           new HistoryEvent.SequenceSkipped(
               clock.getAsLong(), index, new MessageId(sender.id, sequence), sender.sequence + 1));
     }
-    recordTimestamp(message.timestampMicros());
     ByteBuffer payload = message.payload();
     latency.addDelivery(
         sender.index,
@@ -170,7 +170,8 @@ final class DeliveryRecorder {
             clock.getAsLong(), index, senderId, name, message.number(), payloadHash));
     latency.addDelivery(findSender(message.sender()).index, Long.MAX_VALUE, message.isEndOfBatch());
     int messageHash = Hashes.hashMessage(message.number(), payloadHash ^ name.hashCode());
-    runningHash = Hashes.extendRunningHash(runningHash, index, senderId, messageHash);
+    runningHash =
+        Hashes.extendRunningHash(runningHash + timestampMicros, index, senderId, messageHash);
     storeLastIndex(index);
     if (index % CHUNK_SIZE == 0) {
       recordCheckpoint();

@@ -52,7 +52,7 @@ final class Main {
   private static void runGateway(MemberConfig config) throws InterruptedException {
     try (var gateway = new OrderGateway(config, config.seeds().isEmpty(), Main::printExecution)) {
       printBook(gateway);
-      IO.println("commands: buy QUANTITY PRICE, sell QUANTITY PRICE, cancel ORDER_ID, book");
+      IO.println("commands: buy|sell QUANTITY PRICE [SECONDS], cancel ORDER_ID, book");
       for (String line = IO.readln(); line != null; line = IO.readln()) {
         runCommand(gateway, line.strip());
       }
@@ -65,7 +65,8 @@ final class Main {
       if (line.equalsIgnoreCase("book")) {
         printBook(gateway);
       } else if (!line.isEmpty()) {
-        IO.println(gateway.submitCommand(Command.parse(line)));
+        gateway.submitCommand(Command.parse(line));
+        IO.println("ACCEPTED");
       }
     } catch (IllegalArgumentException e) {
       System.err.println(e.getMessage());

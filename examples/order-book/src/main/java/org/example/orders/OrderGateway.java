@@ -6,38 +6,41 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.concurrent.ExecutionException;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
-import org.baton.api.MessageId;
-import org.baton.api.Resolution;
-import org.baton.api.SendResult;
+import org.baton.api.NameException;
+import org.baton.api.NameException.Reason;
+import org.baton.api.NamedSendResult;
+import org.baton.api.NamedSender;
+import org.baton.api.Refusal;
 import org.baton.api.Termination;
 import org.example.orders.OrderBook.RestingOrder;
 import org.example.orders.Replica.Execution;
 
 /** Submits commands to a replicated book, and rejoins after an eviction. Thread-safe. */
 final class OrderGateway implements AutoCloseable {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-
-  enum Outcome {
-    /** Every gateway executes the command once, and it survives power loss. */
-    ACCEPTED,
-    /** No gateway executes the command. It is safe to submit it again. */
-    REFUSED,
-    /** This gateway cannot find out. Submitting the command again could duplicate it. */
-    UNKNOWN
-  }
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final Set<Reason> PERMANENT =
+      Set.of(Reason.FENCED, Reason.TOO_MANY_NAMES, Reason.LEVEL_TOO_LOW);
 
   private final Consumer<Execution> executionListener;
   private MemberConfig config;
   private Replica replica;
   private volatile Member member;
+
+  /** Guards the three fields below. One command is in flight at a time. */
+  private final Object submitLock = new Object();
+
+  private Member senderMember;
+  private NamedSender sender;
+  private long lastNumber;
 
   /** Null while this gateway runs. */
   private volatile String stopReason;
@@ -52,24 +55,46 @@ final class OrderGateway implements AutoCloseable {
     startMember(isFounder ? Baton::found : Baton::join);
   }
 
-  /** Blocks until the outcome is final, which needs a majority of the group. */
-  Outcome submitCommand(Command command) throws InterruptedException {
-    return switch (member.multicast(command.toString().getBytes(UTF_8)).join()) {
-      case SendResult.Accepted _ -> Outcome.ACCEPTED;
-      case SendResult.Refused _ -> Outcome.REFUSED;
-      case SendResult.Unknown(MessageId id) -> resolveMessage(id);
-    };
+  /**
+   * Returns once every gateway is certain to execute the command, exactly once. That needs a
+   * majority of the group. If this gateway stops first, it throws, and the outcome is unknown.
+   */
+  void submitCommand(Command command) throws InterruptedException {
+    byte[] payload = command.toString().getBytes(UTF_8);
+    synchronized (submitLock) {
+      long number = Math.max(lastNumber, openSender().getAcceptedNumber()) + 1;
+      lastNumber = number;
+      sender.discardRefused(); // An interrupted call may have left one.
+      while (true) {
+        // The group drops a repetition, so any failed attempt can be repeated, also after a rejoin.
+        switch (openSender().send(number, payload).join()) {
+          case NamedSendResult.Accepted _, NamedSendResult.Repeated _ -> {
+            return;
+          }
+          case NamedSendResult.Refused refused when refused.reason() == Refusal.FENCED ->
+              throw new IllegalStateException("another gateway has opened " + sender.getName());
+          default -> awaitRetry();
+        }
+      }
+    }
   }
 
-  /** Waits while this gateway joins, because its book is incomplete until then. */
-  synchronized List<RestingOrder> listOrders() throws InterruptedException {
-    while (stopReason == null) {
-      if (member.whenJoined().state() == Future.State.SUCCESS) {
-        return replica.listOrders();
+  /** Includes every command that any gateway has confirmed before this call. */
+  List<RestingOrder> listOrders() throws InterruptedException {
+    while (true) {
+      Member reader;
+      Replica readReplica;
+      synchronized (this) {
+        reader = member;
+        readReplica = replica;
       }
-      wait(POLL_INTERVAL.toMillis());
+      try {
+        reader.readBarrier().get();
+        return readReplica.listOrders();
+      } catch (ExecutionException e) {
+        awaitRetry(e);
+      }
     }
-    throw new IllegalStateException(stopReason);
   }
 
   /** Returns the current incarnation. */
@@ -86,18 +111,33 @@ final class OrderGateway implements AutoCloseable {
     member.close();
   }
 
-  /** Asks this gateway's next incarnation whether the group has ordered the message. */
-  private Outcome resolveMessage(MessageId id) throws InterruptedException {
-    Resolution resolution = Resolution.PENDING;
-    while (resolution == Resolution.PENDING && stopReason == null) {
-      Thread.sleep(POLL_INTERVAL);
-      resolution = member.resolve(id);
+  /** Each incarnation opens the name once, which fences the one before it. */
+  private NamedSender openSender() throws InterruptedException {
+    for (Member current = member; !current.equals(senderMember); current = member) {
+      try {
+        sender = current.openSender(current.getSelf().name()).get();
+        senderMember = current;
+      } catch (ExecutionException e) {
+        awaitRetry(e);
+      }
     }
-    return switch (resolution) {
-      case DELIVERED -> Outcome.ACCEPTED;
-      case NEVER_DELIVERED -> Outcome.REFUSED;
-      case PENDING, SENDER_UNKNOWN -> Outcome.UNKNOWN;
-    };
+    return sender;
+  }
+
+  /** Only the lack of a majority or of a running member passes by itself. */
+  private void awaitRetry(ExecutionException failure) throws InterruptedException {
+    if (failure.getCause() instanceof NameException cause
+        && PERMANENT.contains(cause.getReason())) {
+      throw cause;
+    }
+    awaitRetry();
+  }
+
+  private void awaitRetry() throws InterruptedException {
+    if (stopReason != null) {
+      throw new IllegalStateException(stopReason);
+    }
+    Thread.sleep(RETRY_DELAY);
   }
 
   /** Each incarnation starts with an empty book, and restores a snapshot into it. */

@@ -14,10 +14,10 @@ import org.baton.api.Snapshot;
 import org.example.orders.OrderBook.RestingOrder;
 import org.example.orders.OrderBook.Trade;
 
-/** The book of one incarnation of a member. Only delivered messages change it. */
+/** The book of one incarnation of a member. Only delivered messages and ticks change it. */
 final class Replica implements Application {
   /** {@code index} is the command's position in the group's order, and a new order's id. */
-  record Execution(long index, Command command, List<Trade> trades) {}
+  record Execution(long index, long timeMicros, Command command, List<Trade> trades) {}
 
   private static final System.Logger LOG = System.getLogger(Replica.class.getName());
 
@@ -38,7 +38,15 @@ final class Replica implements Application {
       LOG.log(Level.WARNING, "Ignoring message {0}: it is not a command", message.index());
       return;
     }
-    executionListener.accept(executeCommand(message.index(), command));
+    executionListener.accept(executeCommand(message, command));
+  }
+
+  /**
+   * Orders expire by the group's time, which is equal on all gateways, also while nobody trades.
+   */
+  @Override
+  public synchronized void onTick(long timestampMicros) {
+    book.expireOrders(timestampMicros);
   }
 
   /** Copies the orders now, because Baton writes the snapshot while the book changes. */
@@ -47,7 +55,7 @@ final class Replica implements Application {
     List<RestingOrder> orders = listOrders();
     return output -> {
       for (RestingOrder order : orders) {
-        output.write((order + "\n").getBytes(UTF_8));
+        output.write((order.encode() + "\n").getBytes(UTF_8));
       }
     };
   }
@@ -62,7 +70,10 @@ final class Replica implements Application {
     return book.listOrders();
   }
 
-  private synchronized Execution executeCommand(long index, Command command) {
-    return new Execution(index, command, book.executeCommand(index, command));
+  private synchronized Execution executeCommand(Message message, Command command) {
+    long index = message.index();
+    long timeMicros = message.timestampMicros();
+    return new Execution(
+        index, timeMicros, command, book.executeCommand(index, timeMicros, command));
   }
 }

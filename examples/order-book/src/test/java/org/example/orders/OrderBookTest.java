@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OrderBookTest {
   private final OrderBook book = new OrderBook();
   private long lastId;
+  private long timeMicros = 7_000_000;
 
   @Test
   void matchesByPriceThenTimeAtTheMakersPrice() {
@@ -36,13 +37,26 @@ class OrderBookTest {
     assertEquals(List.of(new Trade(2, 6, 5, 99)), executeCommand("sell 6 99"));
   }
 
+  @Test
+  void partlyFilledOrderExpiresAtItsOriginalTime() {
+    executeCommand("sell 5 100 2");
+    timeMicros += 1_999_999;
+    assertEquals(List.of(new Trade(1, 2, 1, 100)), executeCommand("buy 1 100"));
+    OrderBook.RestingOrder resting = book.listOrders().getFirst();
+    assertEquals(resting, OrderBook.RestingOrder.parse(resting.encode()));
+
+    timeMicros++;
+    assertEquals(List.of(), executeCommand("buy 1 100"));
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"", "buy 5", "buy 0 100", "sell 5 1.5", "hold 1 2", "cancel 1 2"})
+  @ValueSource(
+      strings = {"", "buy 5", "buy 0 100", "buy 1 100 0", "sell 5 1.5", "hold 1 2", "cancel 1 2"})
   void refusesAnInvalidCommand(String text) {
     assertThrows(IllegalArgumentException.class, () -> Command.parse(text));
   }
 
   private List<Trade> executeCommand(String text) {
-    return book.executeCommand(++lastId, Command.parse(text));
+    return book.executeCommand(++lastId, timeMicros, Command.parse(text));
   }
 }

@@ -37,7 +37,7 @@ import org.baton.api.SwapRequest;
 import org.example.orders.Command.Cancel;
 import org.example.orders.Command.LimitOrder;
 import org.example.orders.Command.Side;
-import org.example.orders.OrderGateway.Outcome;
+import org.example.orders.OrderBook.RestingOrder;
 import org.example.orders.Replica.Execution;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -56,7 +56,8 @@ class OrderGatewayTest {
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final AtomicLong commandCount = new AtomicLong();
   private final AtomicLongArray acceptedCounts = new AtomicLongArray(GATEWAY_COUNT);
-  private final Map<Command, Outcome> outcomes = new ConcurrentHashMap<>();
+  private final Set<Command> acceptedCommands = ConcurrentHashMap.newKeySet();
+  private final Set<Command> cancels = ConcurrentHashMap.newKeySet();
 
   /** The latest execution of each index, on any gateway. */
   private final Map<Long, Execution> executions = new ConcurrentSkipListMap<>();
@@ -96,7 +97,7 @@ class OrderGatewayTest {
     assertEquals(List.of(), replacedExecutions);
 
     // A majority crashes. The group restarts from disk, and may reuse indexes that were never
-    // accepted. Gateway 2 has to rejoin by itself, and to resolve its pending command.
+    // accepted. Gateway 2 has to rejoin by itself, and to repeat its pending command.
     long survivorId = gateways.get(2).getMember().getSelf().id();
     crashAndRestart(0, 1);
     assertNotEquals(survivorId, gateways.get(2).getMember().getSelf().id());
@@ -106,6 +107,13 @@ class OrderGatewayTest {
       trader.get();
     }
     WAIT.untilAsserted(this::assertBooksMatchTheOutcomes);
+
+    // A read on another gateway sees a confirmed order at once, and an idle group expires it.
+    List<RestingOrder> orders = gateways.get(1).listOrders();
+    gateways.get(0).submitCommand(Command.parse("sell 1 1000"));
+    assertEquals(orders.size() + 1, gateways.get(1).listOrders().size());
+    gateways.get(0).submitCommand(Command.parse("sell 1 1001 1"));
+    WAIT.until(() -> gateways.get(2).listOrders().size() == orders.size() + 1);
   }
 
   @AfterEach
@@ -121,15 +129,12 @@ class OrderGatewayTest {
     Set<Command> executed = new HashSet<>();
     executions.forEach(
         (index, execution) -> {
-          assertEquals(expected.executeCommand(index, execution.command()), execution.trades());
+          assertEquals(
+              expected.executeCommand(index, execution.timeMicros(), execution.command()),
+              execution.trades());
           assertTrue(executed.add(execution.command()), () -> "duplicate " + execution);
         });
-    outcomes.forEach(
-        (command, outcome) ->
-            assertNotEquals(
-                executed.contains(command) ? Outcome.REFUSED : Outcome.ACCEPTED,
-                outcome,
-                command::toString));
+    assertTrue(executed.containsAll(acceptedCommands));
     assertFalse(expected.listOrders().isEmpty());
     for (OrderGateway gateway : gateways) {
       assertEquals(expected.listOrders(), gateway.listOrders());
@@ -148,12 +153,13 @@ class OrderGatewayTest {
     return () -> {
       while (!tradingStopped) {
         Command command = createUniqueCommand(random);
-        Outcome outcome = gateways.get(index).submitCommand(command);
-        outcomes.put(command, outcome);
-        switch (outcome) {
-          case ACCEPTED -> acceptedCounts.incrementAndGet(index);
-          case REFUSED -> Thread.sleep(10);
-          case UNKNOWN -> assertNotEquals(2, index, "gateway 2 never crashes");
+        try {
+          gateways.get(index).submitCommand(command);
+          acceptedCommands.add(command);
+          acceptedCounts.incrementAndGet(index);
+        } catch (IllegalStateException e) {
+          assertTrue(index != 2, () -> "gateway 2 never crashes, but " + e);
+          Thread.sleep(10);
         }
       }
       return null;
@@ -163,11 +169,11 @@ class OrderGatewayTest {
   private Command createUniqueCommand(Random random) {
     long number = commandCount.incrementAndGet();
     var cancel = new Cancel(random.nextLong(executions.size() + 1));
-    if (number % 5 == 0 && outcomes.putIfAbsent(cancel, Outcome.UNKNOWN) == null) {
+    if (number % 5 == 0 && cancels.add(cancel)) {
       return cancel;
     }
     return new LimitOrder(
-        random.nextBoolean() ? Side.BUY : Side.SELL, number, random.nextInt(90, 110));
+        random.nextBoolean() ? Side.BUY : Side.SELL, number, random.nextInt(90, 110), 0);
   }
 
   private void waitForTrading() {
