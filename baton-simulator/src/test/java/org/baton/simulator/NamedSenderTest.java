@@ -106,6 +106,21 @@ final class NamedSenderTest {
         });
   }
 
+  /** Repetitions take credit, but no index that the pace could pass. */
+  @Test
+  void idleGroupConfirmsMoreRepetitionsThanOneWindow() {
+    runScript(
+        cluster -> {
+          cluster.getWorkload().stop();
+          RecordedSender sender = open(cluster, 4);
+          sendAll(cluster, sender, 20_000);
+          RecordedSender successor = open(cluster, 5);
+
+          assertThat(sendAll(cluster, successor, LongStream.rangeClosed(1, 20_001).toArray()))
+              .endsWith(new Repeated(20_000), new Accepted(20_001));
+        });
+  }
+
   @Test
   void retiredNameStartsAgain() {
     runScript(

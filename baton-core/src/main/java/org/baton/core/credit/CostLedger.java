@@ -18,6 +18,11 @@ public final class CostLedger {
       this.startIndex = startIndex;
       this.addedTime = addedTime;
     }
+
+    /** The range is empty if the group has dropped all its runs. */
+    boolean isReachedBy(long paceIndex) {
+      return startIndex < paceIndex || lastIndex <= paceIndex;
+    }
   }
 
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
@@ -45,7 +50,7 @@ public final class CostLedger {
   /** Removes the cost up to {@code paceIndex}, and returns it. */
   long releaseUpTo(long paceIndex) {
     long previousCost = totalCost;
-    while (!entries.isEmpty() && entries.getFirst().startIndex < paceIndex) {
+    while (!entries.isEmpty() && entries.getFirst().isReachedBy(paceIndex)) {
       Entry entry = entries.getFirst();
       totalCost -= entry.cost;
       if (entry.lastIndex > paceIndex) {

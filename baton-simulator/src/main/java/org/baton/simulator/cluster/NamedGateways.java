@@ -1,5 +1,6 @@
 package org.baton.simulator.cluster;
 
+import org.baton.api.Member;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +87,9 @@ final class NamedGateways {
       gateway.nextNumber += gateway.nameIndex == 1 ? random.nextInt(1, 3) : 1;
     }
     byte[] payload = content.length < MIN_PAYLOAD_BYTES ? new byte[MIN_PAYLOAD_BYTES] : content;
+    if (random.nextBoolean(0.01)) {
+      payload = new byte[Member.MAX_MESSAGE_BYTES + 1];
+    }
     System.arraycopy(random.nextBytes(MIN_PAYLOAD_BYTES), 0, payload, 0, MIN_PAYLOAD_BYTES);
     ByteBuffer.wrap(payload).putLong(cluster.getWorld().getNanos());
     gateway.member.addRequest(

@@ -157,7 +157,9 @@ public final class SimulatedMember {
   }
 
   public CompletableFuture<RecordedSender> openSender(String name) {
-    return addRequest(recorder.openSender(name));
+    CompletableFuture<RecordedSender> result = recorder.openSender(name);
+    addRequest(result);
+    return result;
   }
 
   public Map<String, Long> getSenderNames() {
@@ -165,9 +167,8 @@ public final class SimulatedMember {
   }
 
   /** The run fails unless {@code result} completes. */
-  <T> CompletableFuture<T> addRequest(CompletableFuture<T> result) {
+  void addRequest(CompletableFuture<?> result) {
     requests.add(result);
-    return result;
   }
 
   /** Calls {@link Member#resolve}, and records the answer for the checker. */
