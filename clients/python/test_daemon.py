@@ -6,7 +6,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 import baton_client as baton
-from local_group import TIMEOUT_SECONDS, LocalGroup
+from local_group import GROUP, TIMEOUT_SECONDS, LocalGroup
 
 
 def receive_until(member, condition):
@@ -58,6 +58,35 @@ class ShutdownTest(unittest.TestCase):
         restarted.send_message(b"order")
         message = receive_until(restarted, lambda it: isinstance(it, baton.Message))
         self.assertEqual(message.index, last_index + 1)
+
+
+class TimeAndBarrierTest(unittest.TestCase):
+    def test_ticks_and_barriers(self):
+        group = self.enterContext(LocalGroup())
+        group.start_daemon("a", "--found", "--archive-members=1")
+        path = group.get_socket_path("a")
+        with self.assertRaisesRegex(ValueError, "from 0.1 to 3600 s, but is 0.01"):
+            baton.Member(path, GROUP, tick_interval=0.01)
+        member = self.enterContext(baton.Member(path, GROUP, tick_interval=0.1))
+        receive_until(member, lambda _: member.has_joined)
+        member.send_message(b"order")
+        message = receive_until(member, lambda it: isinstance(it, baton.Message))
+        tick = receive_until(member, lambda it: isinstance(it, baton.Tick))
+        self.assertAlmostEqual(message.timestamp_micros / 1e6, time.time(), delta=TIMEOUT_SECONDS)
+        self.assertGreaterEqual(tick.timestamp_micros, message.timestamp_micros)
+
+        # The client defers those beyond the limit of unanswered requests.
+        expected = {baton.BarrierPassed(member.request_read_barrier(), 1) for _ in range(2000)}
+        answers = {
+            receive_until(member, lambda it: isinstance(it, baton.BarrierPassed)) for _ in expected
+        }
+        self.assertEqual(answers, expected)
+
+        # The joiner waits for a snapshot, which the founder's client does not send.
+        group.start_daemon("b", f"--seed={member.peer.address}")
+        joiner = group.connect_member("b")
+        request_id = joiner.request_read_barrier()
+        self.assertEqual(joiner.receive_event(TIMEOUT_SECONDS)[:2], (request_id, "NOT_JOINED"))
 
 
 class DaemonTest(unittest.TestCase):
