@@ -21,7 +21,7 @@ public interface Platform {
   /** Returns a monotonic time with an arbitrary origin. */
   long nanoTime();
 
-  /** Returns the wall clock, which is only for the timestamps of runs and the names of files. */
+  /** Returns the wall clock, which is only for timestamps and the names of files. */
   long getEpochMicros();
 
   default long getEpochSeconds() {
