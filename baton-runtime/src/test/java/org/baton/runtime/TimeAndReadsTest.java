@@ -1,9 +1,9 @@
 package org.baton.runtime;
 
-import static org.baton.runtime.LocalGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.baton.runtime.LocalGroup.waitUntil;
 
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -148,7 +148,8 @@ class TimeAndReadsTest {
   void waitForABarrierInACallbackThrows() {
     var self = new CompletableFuture<Member>();
     var failure = new CompletableFuture<Throwable>();
-    try (Member member = foundGroup(_ -> failure.complete(catchThrowable(self.join().readBarrier()::join)))) {
+    try (Member member =
+        foundGroup(_ -> failure.complete(catchThrowable(self.join().readBarrier()::join)))) {
       self.complete(member);
       sendOrder(member, 0);
 

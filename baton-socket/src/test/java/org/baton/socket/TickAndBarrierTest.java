@@ -50,14 +50,17 @@ class TickAndBarrierTest extends SocketTestBase {
     session.onTick(1);
     client.writeFrames(new FrameBuilder(FrameType.GET_STATUS));
 
-    for (Frame frame = client.readFrame(); frame.type() != FrameType.STATUS; frame = client.readFrame()) {
+    for (Frame frame = client.readFrame();
+        frame.type() != FrameType.STATUS;
+        frame = client.readFrame()) {
       assertThat(frame.type()).isNotEqualTo(FrameType.TICK);
     }
   }
 
   @Test
   void invalidTickIntervalIsAViolation() throws IOException {
-    connectWithTicks(99).assertClosedWith(ErrorCode.PROTOCOL_VIOLATION, "from 100 ms to 1 h, but is 99 ms");
+    connectWithTicks(99)
+        .assertClosedWith(ErrorCode.PROTOCOL_VIOLATION, "from 100 ms to 1 h, but is 99 ms");
     connectWithTicks(-1).assertClosedWith(ErrorCode.PROTOCOL_VIOLATION, "but is 4294967295 ms");
   }
 }
