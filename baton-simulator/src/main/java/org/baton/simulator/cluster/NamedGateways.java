@@ -1,12 +1,12 @@
 package org.baton.simulator.cluster;
 
-import org.baton.api.Member;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import org.baton.api.Member;
 import org.baton.api.NameException;
 import org.baton.api.NamedSendResult;
 import org.baton.api.Refusal;
