@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.baton.checker.history.History;
 
 /** Checks every {@link Invariant}, from the histories and the fault log. */
@@ -17,6 +18,24 @@ public final class Checker {
 
   public static Map<Invariant, InvariantResult> check(Timeline timeline) {
     return check(timeline, Map.of(), Map.of());
+  }
+
+  /**
+   * Checks that subscribers, and joiners after their checkpoints, got a range of the members'
+   * sequence: every message and event once, and none that the surviving members lack.
+   *
+   * @param readers their histories, whose member indexes no member has
+   */
+  public static Map<Invariant, InvariantResult> checkReaders(
+      List<History> members, List<History> readers, FaultLog faultLog) {
+    var timeline =
+        new Timeline(Stream.concat(members.stream(), readers.stream()).toList(), faultLog);
+    Map<Invariant, Findings> collected = new EnumMap<>(Invariant.class);
+    Function<Invariant, Findings> findings =
+        key -> collected.computeIfAbsent(key, _ -> new Findings());
+    new OrderCheck(timeline, findings).run();
+    new CallbackCheck(timeline, findings).run();
+    return toResults(collected);
   }
 
   /** Returns the evicted members that had no logged fault beyond a tolerated pause. */
@@ -53,6 +72,10 @@ public final class Checker {
     new RemovalCheck(timeline, findings.apply(Invariant.CRASH_REMOVAL_WITHIN_5_S)).run();
     new RejoinCheck(timeline, findings.apply(Invariant.REJOIN_AS_NEW_MEMBER)).run();
     new ProgressCheck(timeline, findings.apply(Invariant.NO_DEADLOCK)).run();
+    return toResults(collected);
+  }
+
+  private static Map<Invariant, InvariantResult> toResults(Map<Invariant, Findings> collected) {
     Map<Invariant, InvariantResult> results = new EnumMap<>(Invariant.class);
     collected.forEach((invariant, value) -> results.put(invariant, value.toResult()));
     return results;

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.Scripts.setLogBytes;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import org.baton.core.platform.Network;
 import java.util.function.Consumer;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -63,6 +66,41 @@ final class FullLogTest {
   @Test
   void logWithUndurableBlocksOfSeveralChunksOutlastsHungDisks() {
     assertOutlastsHungDisks(2 << 20, 20, 20_000, Duration.ofMinutes(2));
+  }
+
+  /** The log is freed from its start, so its oldest block must be copied before it is full. */
+  @Test
+  void largeUnorderedBlockDoesNotRetainTheRecordsThatFollowIt() {
+    assertPasses(
+        ClusterSettings.of(5).withHostCount(3),
+        cluster -> {
+          List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1);
+          SimulatedMember writer = senders.getLast();
+          setLogBytes(cluster, writer, 1536 << 10);
+          cluster.runFor(Duration.ofMillis(500));
+          cluster.getFaults().crash(cluster.getMembers().get(2), true);
+          cluster.runFor(Duration.ofSeconds(5));
+          var network = cluster.getWorld().getNetwork();
+          network.setInterceptor(
+              frame ->
+                  frame.priority() == Network.Priority.BULK
+                          && frame.source().equals(writer.getProcess())
+                      ? Scripts.dropFrame(frame)
+                      : frame);
+          byte[] payload = new byte[350_000];
+          new Random(1).nextBytes(payload);
+          writer.send(payload);
+          for (int index = 0; index < 20; index++) {
+            cluster.runFor(Duration.ofMillis(5));
+            senders.getFirst().send(Arrays.copyOf(payload, 100_000));
+          }
+          senders.getFirst().send(payload);
+          cluster.runFor(Duration.ofMillis(500));
+          network.setInterceptor(frame -> frame);
+
+          awaitAcceptance(cluster, List.of(senders.getFirst()), 21);
+          awaitAcceptance(cluster, List.of(writer), 1);
+        });
   }
 
   private static void assertOutlastsHungDisks(

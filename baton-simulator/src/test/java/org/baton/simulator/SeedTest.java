@@ -81,22 +81,11 @@ final class SeedTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "H81: control records exhaust the reserve of a small log, and its delegate fails",
-      failure =
-          "Expecting empty but was: \\[(member_failed: [^,]* has no space for a record [^,]*,"
-              + " caused by [^,]*, )+no_deadlock: after 60 s without faults, [^:]*"
-              + "(, no_deadlock: member [^,]* has no space for a record [^,]*, caused by [^,]*)+\\]")
   void smallLogFailsNoDelegateWithAnotherSeed() {
     assertGapSeedPasses(282);
   }
 
   @Test
-  @KnownIssue(
-      value = "H81: with small logs, sends still wait a minute after the last fault",
-      failure =
-          "Expecting empty but was: \\[no_deadlock: after 60 s without faults,"
-              + " m\\S* sent \\d+ messages, and \\d+ are accepted\\]")
   void smallLogsStallNoSenderWithAnotherSeed() {
     assertGapSeedPasses(36);
   }

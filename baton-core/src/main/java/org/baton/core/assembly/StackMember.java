@@ -164,6 +164,11 @@ public final class StackMember implements ManagedMember {
     return driver.getStatusPublisher().listExecutedDepartures();
   }
 
+  /** Tells whether the application has its state. Thread-safe. */
+  public boolean isRestored() {
+    return driver.isRestored();
+  }
+
   public HistoryFeed getHistoryFeed() {
     return driver.getOutput().getHistoryFeed();
   }
