@@ -74,9 +74,10 @@ final class FullLogTest {
     assertPasses(
         ClusterSettings.of(5).withHostCount(3),
         cluster -> {
-          List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1);
+          List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1, 4);
           SimulatedMember writer = senders.getLast();
-          setLogBytes(cluster, writer, 1536 << 10);
+          List<SimulatedMember> host = senders.subList(1, 3);
+          host.forEach(it -> setLogBytes(cluster, it, 1536 << 10));
           cluster.runFor(Duration.ofMillis(500));
           cluster.getFaults().crash(cluster.getMembers().get(2), true);
           cluster.runFor(Duration.ofSeconds(5));
@@ -84,7 +85,7 @@ final class FullLogTest {
           network.setInterceptor(
               frame ->
                   frame.priority() == Network.Priority.BULK
-                          && frame.source().equals(writer.getProcess())
+                          && host.stream().anyMatch(it -> it.getProcess().equals(frame.source()))
                       ? Scripts.dropFrame(frame)
                       : frame);
           byte[] payload = new byte[350_000];
