@@ -27,6 +27,9 @@ final class ChunkAllocator {
   private int usedCount;
   private final BitSet occupied = new BitSet();
 
+  /** The number of consecutive free chunks that {@link Reserve#NONE} leaves. */
+  private int copyChunkCount;
+
   ChunkAllocator(NodeRegion region, Pin writerPin) {
     this.region = region;
     this.writerPin = writerPin;
@@ -42,8 +45,11 @@ final class ChunkAllocator {
     extendPin(position + (long) chunkCount * chunkBytes);
     while (true) {
       scanChunks(publishedStart);
-      int first = findFreeChunks(RESERVED_CHUNK_COUNT, chunkCount);
-      if (first == NO_CHUNK) {
+      int first = findSpareChunks(RESERVED_CHUNK_COUNT, chunkCount);
+      if (first == NO_CHUNK && reserve == Reserve.PROTOCOL) {
+        first = findSpareChunks(0, chunkCount);
+      }
+      if (first == NO_CHUNK && reserve != Reserve.NONE) {
         first = findFreeChunks(reserve.getFirstChunkIndex(), chunkCount);
       }
       if (first == NO_CHUNK || tryTagChunks(first, chunkCount, position)) {
@@ -60,9 +66,13 @@ final class ChunkAllocator {
     extendPin(position + (long) chunkCount * chunkBytes);
     scanChunks(publishedStart);
     int lowest = findFreeChunks(RESERVED_CHUNK_COUNT, chunkCount + 1);
-    return findFreeChunks(first, chunkCount) == first
+    return findSpareChunks(first, chunkCount) == first
         && (lowest == NO_CHUNK || lowest >= first)
         && tryTagChunks(first, chunkCount, position);
+  }
+
+  void setCopyBytes(long byteCount) {
+    copyChunkCount = (int) Math.ceilDiv(byteCount, chunkBytes);
   }
 
   LogSpace measureSpace(long publishedStart) {
@@ -137,6 +147,22 @@ final class ChunkAllocator {
         range ->
             !region.isThreadAlive(range.slotIndex()) && !region.isSlotInUse(range.slotIndex()));
     return ranges;
+  }
+
+  /** Like {@link #findFreeChunks}, without the highest {@link #copyChunkCount} consecutive ones. */
+  private int findSpareChunks(int fromIndex, int chunkCount) {
+    int end = tags.length;
+    while (end > RESERVED_CHUNK_COUNT && end - occupied.previousSetBit(end - 1) <= copyChunkCount) {
+      end = occupied.previousSetBit(end - 1);
+    }
+    int start = end - copyChunkCount;
+    if (start < RESERVED_CHUNK_COUNT) {
+      return findFreeChunks(fromIndex, chunkCount);
+    }
+    occupied.set(start, end);
+    int first = findFreeChunks(fromIndex, chunkCount);
+    occupied.clear(start, end);
+    return first;
   }
 
   private int findFreeChunks(int fromIndex, int chunkCount) {

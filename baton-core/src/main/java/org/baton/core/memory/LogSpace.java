@@ -9,6 +9,7 @@ package org.baton.core.memory;
  * @param freeBytes the size of the chunks that further blocks can fill
  */
 public record LogSpace(long totalBytes, long usableBytes, long freeBytes) {
+  /** Takes a copy of the largest block. */
   private static final long COMPACTION_BYTES = 3 << 20;
 
   /**
@@ -37,12 +38,9 @@ public record LogSpace(long totalBytes, long usableBytes, long freeBytes) {
     return usableBytes / 2;
   }
 
-  /**
-   * Returns the size of the further blocks that leave space for a copy of {@code largestBlockBytes}.
-   * A block that cannot be copied retains all later records.
-   */
-  public long getWritableBytes(long largestBlockBytes) {
-    return freeBytes - Math.max(largestBlockBytes, Math.min(COMPACTION_BYTES, usableBytes / 8));
+  /** Returns the size of the further blocks that leave space for a compaction. */
+  public long getWritableBytes() {
+    return freeBytes - Math.min(COMPACTION_BYTES, usableBytes / 8);
   }
 
   /** Tells whether the log must give up records now, so that no block has to wait. */

@@ -140,6 +140,11 @@ public final class LogWriter extends LogView {
     }
   }
 
+  /** Keeps consecutive chunks free for a record of {@code byteCount} with {@link Reserve#COPY}. */
+  public void setCopyBytes(long byteCount) {
+    allocator.setCopyBytes(byteCount + SEGMENT_HEADER_BYTES + 2 * Layout.ENTRY_HEADER_BYTES);
+  }
+
   public LogSpace measureSpace() {
     return allocator.measureSpace(getLogStart());
   }

@@ -4,6 +4,8 @@ package org.baton.core.memory;
 public enum Reserve {
   /** For a block, and for any other record that the protocol can do without. */
   NONE(8),
+  /** For the copy of an old block, which may use the space of {@link LogWriter#setCopyBytes}. */
+  COPY(8),
   /** For the records that keep the protocol running, so that it can evict a member. */
   PROTOCOL(0);
 

@@ -264,7 +264,7 @@ class NodeMemoryTest {
     reader.close();
     node.setLogCapacityBytes(40 * CHUNK_BYTES);
 
-    assertThat(Stream.of(Reserve.values()).map(this::fillChunks)).containsExactly(32, 8);
+    assertThat(Stream.of(Reserve.values()).map(this::fillChunks)).containsExactly(32, 0, 8);
     assertThatThrownBy(() -> appendRecord(writer, 5, 8))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining("no space for a record of 8 bytes");

@@ -203,7 +203,6 @@ public final class NodeLog implements BlockLog {
         && unorderedBytes + byteCount > space.getMaxUnorderedBytes()) {
       return false;
     }
-    largestBlockBytes = Math.max(largestBlockBytes, byteCount);
     return ((!enabled || hasSpace(byteCount)) && tryAddBlock(packed.block(), packed::writeShared))
         || refuseBlocks();
   }
@@ -256,7 +255,7 @@ public final class NodeLog implements BlockLog {
       measureSpace();
       isShort = hasRefusedBlock || space.isShort();
       if (isShort) {
-        largestBlockBytes = streamBlockBytes(blockPositions, store).max().orElse(0);
+        setLargestBlockBytes(streamBlockBytes(blockPositions, store).max().orElse(0));
       }
       hasRefusedBlock = false;
     }
@@ -417,7 +416,7 @@ public final class NodeLog implements BlockLog {
       boolean isResolved = !unresolvedPositions.containsKey(id);
       if (block == null || unconfirmedFills.containsKey(id)) {
         forgetBlock(id);
-      } else if (!tryAppendBlock(block, RecordTypes.BLOCK, block::writeShared)) {
+      } else if (!tryAppendBlock(block, RecordTypes.BLOCK, Reserve.COPY, block::writeShared)) {
         return;
       } else if (isResolved) {
         unresolvedPositions.remove(id);
@@ -438,10 +437,9 @@ public final class NodeLog implements BlockLog {
   /** A record takes at most twice its size, so this rarely has to measure. */
   private boolean hasSpace(long byteCount) {
     long appendedBytes = writer.getEnd() - measuredEnd + byteCount;
-    long copyBytes = largestBlockBytes + memory.getChunkBytes();
     return byteCount == 0
-        || 2 * appendedBytes <= space.getWritableBytes(copyBytes)
-        || byteCount <= measureSpace().getWritableBytes(copyBytes);
+        || 2 * appendedBytes <= space.getWritableBytes()
+        || byteCount <= measureSpace().getWritableBytes();
   }
 
   private long countMissingBytes(List<Block> blocks) {
@@ -505,12 +503,22 @@ public final class NodeLog implements BlockLog {
             : unloggedBlocks.add(block.getId()));
   }
 
+  /** The log is freed from its start, so a block that cannot be copied retains all later records. */
+  private void setLargestBlockBytes(long byteCount) {
+    largestBlockBytes = byteCount;
+    writer.setCopyBytes(byteCount);
+  }
+
   private boolean tryAppendBlock(Block block, int type, Consumer<ByteBuffer> body) {
-    long position = writer.tryAppend(type, block.getSharedByteCount(), Reserve.NONE, body);
+    return tryAppendBlock(block, type, Reserve.NONE, body);
+  }
+
+  private boolean tryAppendBlock(Block block, int type, Reserve reserve, Consumer<ByteBuffer> body) {
+    long position = writer.tryAppend(type, block.getSharedByteCount(), reserve, body);
     if (position != NodeMemory.NO_POSITION) {
       blockPositions.putLast(block.getId(), position);
       unresolvedPositions.putLast(block.getId(), position);
-      largestBlockBytes = Math.max(largestBlockBytes, block.getSharedByteCount());
+      setLargestBlockBytes(Math.max(largestBlockBytes, block.getSharedByteCount()));
     }
     return position != NodeMemory.NO_POSITION;
   }
