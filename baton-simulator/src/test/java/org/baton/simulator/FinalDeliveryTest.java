@@ -48,31 +48,38 @@ final class FinalDeliveryTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "O22: an evicted member does not fetch the backlog that it has dropped",
-      failure = "expected: \\d{4}L but was: \\d{1,3}L")
   void evictedMemberDeliversTheBacklogThatItLeftToTheArchives() {
     assertDeliversBacklog(RestartScripts.createSettings(3), 2, 8 << 20);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  @KnownIssue(
-      value = "O22: an evicted member does not fetch the backlog that its node's log has overrun",
-      failure = "expected: \\d{4}L but was: \\d{1,3}L")
   void evictedMemberOfAMemoryOnlyGroupDeliversABacklogThatExceedsTheLog(int memberIndex) {
     assertDeliversBacklog(ClusterSettings.of(3), memberIndex, 8 << 20);
   }
 
+  @Test
+  @KnownIssue(
+      value = "O22: an evicted member does not fetch the backlog that its node's memory lacks",
+      failure = "expected: \\d{4}L but was: \\d{1,4}L")
+  void evictedMemberDeliversABacklogThatExceedsTheLogAndTheCache() {
+    assertDeliversBacklog(ClusterSettings.of(3), 2, 8 << 20, 100_000);
+  }
+
   private static void assertDeliversBacklog(
       ClusterSettings settings, int memberIndex, long logBytes) {
+    assertDeliversBacklog(settings, memberIndex, logBytes, 10_000);
+  }
+
+  private static void assertDeliversBacklog(
+      ClusterSettings settings, int memberIndex, long logBytes, int maxPayloadBytes) {
     Scripts.assertPasses(
         1,
         settings.withHostCount(1),
         cluster -> {
           long nodeId = cluster.getIncarnations().getFirst().getSelf().id();
           cluster.getWorld().findNode(nodeId).orElseThrow().setLogCapacityBytes(logBytes);
-          cluster.getWorkload().start(new Workload.Settings(200, 1, 1, 10_000, 0, 0));
+          cluster.getWorkload().start(new Workload.Settings(200, 1, 1, maxPayloadBytes, 0, 0));
           SimulatedMember member = cluster.getMembers().get(memberIndex);
 
           cluster.getFaults().blockConsumer(member, Duration.ofSeconds(12));

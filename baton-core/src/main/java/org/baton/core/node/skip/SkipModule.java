@@ -47,8 +47,8 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   /** A node that lags by more skips, however fast it executes. */
   private static final long MAX_LAG_NANOS = 4 * TIMING.toleratedPauseNanos();
 
-  /** An estimate of a slot's record in the node's log, and of its copy. */
-  private static final long SLOT_BYTES = 256;
+  /** An estimate of a slot's records in the node's log, without its blocks. */
+  private static final long SLOT_BYTES = 1 << 10;
 
   private static final long MAX_UNSTABLE_BYTES = 128 << 20;
   private static final int SNAPSHOTS_PER_UNSTABLE_LIMIT = 16;
