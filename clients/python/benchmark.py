@@ -6,10 +6,21 @@ import random
 import statistics
 import time
 from collections import deque
+from collections.abc import Callable
 from functools import cache
 from pathlib import Path
 
-from baton_client import Accepted, Event, Member, Message, Refused, Terminated, View
+from baton_client import (
+    Accepted,
+    Event,
+    Member,
+    Message,
+    NameAccepted,
+    NameOpened,
+    Refused,
+    Terminated,
+    View,
+)
 from local_group import GROUP, LocalGroup
 
 WARM_UP_SECONDS = 8
@@ -32,16 +43,17 @@ def get_payload(sequence: int, payload_bytes: int) -> bytes:
 
 
 class CheckedMember(Member):
-    """With one sender, a message's sequence number is also its index."""
+    """With one sender, a message's number or sequence number is also its index."""
 
     last_index = 0
+    sender_name = ""
 
     def receive_event(self, timeout: float | None = None) -> Event | None:
         event = super().receive_event(timeout)
         if isinstance(event, Message):
             self.last_index += 1
-            assert event.delivery_index == event.sequence == self.last_index
-            assert event.payload == get_payload(event.sequence, len(event.payload))
+            assert event.delivery_index == (event.number or event.sequence) == self.last_index
+            assert event.payload == get_payload(self.last_index, len(event.payload))
         else:
             assert not isinstance(event, (Refused, Terminated)), event
         return event
@@ -66,13 +78,19 @@ def measure_sends(member: CheckedMember, payload_bytes: int, window: int, second
         while now < start_time + seconds and sent_sequence < completed_sequence + window:
             sent_sequence += 1
             send_times.append(now)
-            member.send_message(get_payload(sent_sequence, payload_bytes), flush=False)
+            payload = get_payload(sent_sequence, payload_bytes)
+            if member.sender_name:
+                member.send_named(member.sender_name, sent_sequence, payload, flush=False)
+            else:
+                member.send_message(payload, flush=False)
         if completed_sequence == sent_sequence:
             break
         event = member.receive_event()
         if isinstance(event, Message):
             delivery_latencies.append((time.perf_counter() - send_times.popleft()) * 1e3)
-        elif isinstance(event, Accepted):
+        elif isinstance(event, NameAccepted):
+            accepted_sequence = event.number
+        elif isinstance(event, Accepted) and not member.sender_name:
             accepted_sequence = event.sequence
     rate = (sent_sequence - first_index) / (now - start_time)
     percentiles = statistics.quantiles(delivery_latencies, n=100, method="inclusive")
@@ -83,7 +101,7 @@ def measure_sends(member: CheckedMember, payload_bytes: int, window: int, second
     )
 
 
-def measure_round_trips() -> None:
+def measure_round_trips(sender_name: str = "") -> None:
     """One client sends, and three clients in separate processes check every delivery."""
     for payload_bytes in PAYLOAD_SIZES:
         create_payloads(payload_bytes)
@@ -98,6 +116,10 @@ def measure_round_trips() -> None:
             arguments = (group.get_socket_path(name), sender.peer.id)
             receivers.append(pool.apply_async(receive_until_sender_leaves, arguments))
         next(event for event in sender if isinstance(event, View) and len(event.members) == 3)
+        if sender_name:
+            sender.sender_name = sender_name
+            sender.open_name(sender_name)
+            next(event for event in sender if isinstance(event, NameOpened))
 
         measure_sends(sender, PAYLOAD_SIZES[0], 1_000, WARM_UP_SECONDS)
         for payload_bytes in PAYLOAD_SIZES:
@@ -125,7 +147,11 @@ def measure_receive_rate() -> None:
 
 
 if __name__ == "__main__":
-    modes = {"round-trip": measure_round_trips, "receive": measure_receive_rate}
+    modes: dict[str, Callable[[], None]] = {
+        "round-trip": measure_round_trips,
+        "named": lambda: measure_round_trips("gateway-7"),
+        "receive": measure_receive_rate,
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("mode", choices=modes)
     modes[parser.parse_args().mode]()

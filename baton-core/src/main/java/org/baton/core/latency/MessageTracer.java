@@ -142,7 +142,8 @@ public final class MessageTracer {
 
   /** Called before the callback of every message. */
   public void recordDelivery(Message message) {
-    if (message.sender().id() == memberId && message.sequence() >= nextDeliverySequence) {
+    // A sample can have a sequence that is never delivered, as a repetition under a name does.
+    while (message.sender().id() == memberId && message.sequence() >= nextDeliverySequence) {
       completeSample();
     }
   }
