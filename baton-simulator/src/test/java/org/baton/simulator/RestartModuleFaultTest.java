@@ -31,7 +31,6 @@ import org.baton.spi.ModuleFactory;
 import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
-import org.baton.testing.KnownIssue;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -234,18 +233,13 @@ final class RestartModuleFaultTest {
     assertGridOutlastsLocalFailure(3, 0);
   }
 
-  @Test
-  @KnownIssue(
-      value = "O38: one node without the module leaves half of a small grid to the repair",
-      failure = ".*striped-tree.* to contain: \\[grid@.*")
-  void gridThatFailsOnAnyHostOfASmallGroupIsNotRolledBack() {
-    // Which placements show it depends on the timing.
-    for (int hostCount = 4; hostCount <= 9; hostCount++) {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6, 7, 8, 9})
+  void gridThatFailsOnAnyHostOfASmallGroupIsNotRolledBack(int hostCount) {
       for (int faultyIndex = 0; faultyIndex < hostCount; faultyIndex++) {
         isFaulty = _ -> false;
         assertGridOutlastsLocalFailure(hostCount, faultyIndex);
-      }
-    }
+ }
   }
 
   private void assertGridOutlastsLocalFailure(int hostCount, int faultyIndex) {

@@ -64,17 +64,17 @@ final class ModuleAudit {
         "it suspects most members, although they respond",
         liveNanos);
     Installation multicast = deployment.getInstallation(ModuleKind.RELIABLE_MULTICAST);
-    // If one of two nodes has stopped the module, both depend on repair for a local cause.
-    long stoppedCount =
+    // A node that has stopped the module depends on repair for a local cause.
+    List<Status> running =
         statuses.stream()
-            .flatMap(it -> it.moduleFaults().stream())
-            .filter(it -> it.hasStopped(multicast))
-            .count();
+            .filter(
+                status -> status.moduleFaults().stream().noneMatch(it -> it.hasStopped(multicast)))
+            .toList();
     // A voter whose approval was waived may still load the module, and no route through it works.
     boolean dependsOnRepair =
         statuses.stream().allMatch(Status::runsCurrentModules)
-            && 2 * statuses.stream().filter(Status::multicastFailing).count() >= voterCount
-            && 2 * stoppedCount < voterCount;
+            && 2 * running.stream().filter(Status::multicastFailing).count() >= voterCount
+            && 2 * (statuses.size() - running.size()) < voterCount;
     if (dependsOnRepair && multicast.hasFallback()) {
       linkChecks.startCheck();
     }

@@ -1,10 +1,13 @@
 package org.baton.core.node.health;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.baton.api.Peer;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 
 /**
@@ -21,6 +24,7 @@ final class MulticastGauge implements SlotExchange.Events {
 
   private final Clock clock;
   private final Lanes lanes;
+  private final Map<Long, Long> demotedLanePositions = new HashMap<>();
   private long windowStartNanos;
   private long receivedCount;
   private long pushedCount;
@@ -47,9 +51,9 @@ final class MulticastGauge implements SlotExchange.Events {
   }
 
   /** A window stays open until it has enough blocks to judge by. */
-  void update() {
+  void update(Roster roster) {
     Lanes.Statistics statistics = lanes.getStatistics();
-    long received = statistics.receivedCount() - receivedCount;
+    long received = statistics.receivedCount() - receivedCount - countDemotedBlocks();
     long ageNanos = clock.getNanos() - windowStartNanos;
     if (ageNanos >= WINDOW_NANOS && received >= MIN_BLOCK_COUNT) {
       double linkFraction =
@@ -62,9 +66,23 @@ final class MulticastGauge implements SlotExchange.Events {
     } else if (ageNanos >= 2 * WINDOW_NANOS) {
       failing = false;
     }
+    demotedLanePositions.keySet().removeIf(id -> !roster.isVoter(id));
+    for (Peer demoted : roster.getDemotedMembers()) {
+      if (!demoted.equals(roster.getSelf())) {
+        demotedLanePositions.putIfAbsent(demoted.id(), lanes.getHeldPosition(demoted.id()));
+      }
+    }
+  }
+
+  /** A node on which the module has failed is demoted, and only the repair carries its lane. */
+  private long countDemotedBlocks() {
+    return demotedLanePositions.entrySet().stream()
+        .mapToLong(it -> Math.max(lanes.getHeldPosition(it.getKey()) - it.getValue(), 0))
+        .sum();
   }
 
   void reset() {
+    demotedLanePositions.clear();
     windowStartNanos = clock.getNanos();
     receivedCount = lanes.getStatistics().receivedCount();
     pushedCount = lanes.getStatistics().pushedCount();

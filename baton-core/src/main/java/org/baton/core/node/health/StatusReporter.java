@@ -139,7 +139,7 @@ final class StatusReporter {
 
   private Status createStatus(Roster current) {
     Lanes.Statistics statistics = lanes.getStatistics();
-    multicastGauge.update();
+    multicastGauge.update(current);
     return new Status(
         group.getStableSlot(),
         epoch,
