@@ -65,6 +65,11 @@ final class SimulateCommand implements Callable<Integer> {
   private boolean gaps;
 
   @Option(
+      names = "--readers",
+      description = "With --archive: add subscribers, and give most joiners a local checkpoint.")
+  private boolean readers;
+
+  @Option(
       names = "--clocks",
       description = "Add ticks, read barriers, and a host whose wall clock is wrong and jumps.")
   private boolean clocks;
@@ -88,6 +93,9 @@ final class SimulateCommand implements Callable<Integer> {
         members.map(text -> MEMBER_COUNTS.parseSubrange("--members", text));
     Optional<CountRange> hostSizes =
         membersPerHost.map(text -> HOST_SIZES.parseSubrange("--members-per-host", text));
+    if (readers && !archive) {
+      throw new IllegalArgumentException("--readers needs --archive");
+    }
     if (overload && archive) {
       throw new IllegalArgumentException(
           "--overload and --archive exclude each other; most overload seeds have an archive");
@@ -119,6 +127,7 @@ final class SimulateCommand implements Callable<Integer> {
                 + (archive ? " --archive" : "")
                 + (backlog ? " --backlog" : "")
                 + (gaps ? " --gaps" : "")
+                + (readers ? " --readers" : "")
                 + (clocks ? " --clocks" : "")
                 + (overload ? " --overload" : "")
                 + marketOpenCase.map(name -> " --market-open " + name).orElse("")
@@ -156,6 +165,9 @@ final class SimulateCommand implements Callable<Integer> {
     }
     if (gaps) {
       settings = settings.withGaps();
+    }
+    if (readers) {
+      return RandomRun.runWithReaders(seed, settings.withArchive(seed), traceOutput);
     }
     return RandomRun.run(seed, archive ? settings.withArchive(seed) : settings, traceOutput);
   }

@@ -53,6 +53,7 @@ public final class Cluster {
   private final UnnamedSequences unnamedSequences = new UnnamedSequences();
   private final FaultInjector faults;
   private final StepFaults stepFaults = new StepFaults(this);
+  private final Readers readers = new Readers(this);
   private final List<SimulatedMember> members = new ArrayList<>();
   private final Map<Integer, String> inheritedNames = new HashMap<>();
   private final RemovalTimes removalTimes = new RemovalTimes();
@@ -104,6 +105,10 @@ public final class Cluster {
 
   public StepFaults getStepFaults() {
     return stepFaults;
+  }
+
+  public Readers getReaders() {
+    return readers;
   }
 
   public DirectoryFaults getDirectories() {
@@ -309,7 +314,7 @@ public final class Cluster {
     List<SimulatedDisk> backups = stopped.stream().map(getDirectories()::copyDirectory).toList();
     int incarnationCount = incarnations.size();
     int faultCount = faults.getLog().size();
-    script.run();
+    readers.runAbandoned(script);
     incarnations.subList(incarnationCount, incarnations.size()).clear();
     faults.truncateLog(faultCount);
     faults.count("abandoned_history", members);

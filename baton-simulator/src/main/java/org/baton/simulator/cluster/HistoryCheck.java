@@ -86,6 +86,10 @@ final class HistoryCheck {
   private Map<Invariant, InvariantResult> checkAndCountSituations(List<Fault> faults) {
     Timeline timeline = createTimeline(faults);
     new Coverage(timeline, cluster.getTotals()).countSituations();
+    List<History> readers = cluster.getReaders().finishHistories();
+    if (!readers.isEmpty()) {
+      report(Checker.checkReaders(histories, readers, timeline.getFaultLog()));
+    }
     return runChecker(timeline);
   }
 

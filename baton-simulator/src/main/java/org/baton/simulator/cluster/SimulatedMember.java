@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Application;
+import org.baton.api.Checkpoint;
 import org.baton.api.Departure;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
@@ -37,6 +38,7 @@ import org.baton.checker.history.MemoryHistorySink;
 import org.baton.checker.history.RecordedSender;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.DurableView;
@@ -157,7 +159,9 @@ public final class SimulatedMember {
   }
 
   public CompletableFuture<RecordedSender> openSender(String name) {
-    return addRequest(recorder.openSender(name));
+    CompletableFuture<RecordedSender> result = recorder.openSender(name);
+    addRequest(result);
+    return result;
   }
 
   public Map<String, Long> getSenderNames() {
@@ -165,9 +169,8 @@ public final class SimulatedMember {
   }
 
   /** The run fails unless {@code result} completes. */
-  <T> CompletableFuture<T> addRequest(CompletableFuture<T> result) {
+  void addRequest(CompletableFuture<?> result) {
     requests.add(result);
-    return result;
   }
 
   /** Calls {@link Member#resolve}, and records the answer for the checker. */
@@ -220,7 +223,16 @@ public final class SimulatedMember {
     return hasRequestedShutdown;
   }
 
+  private boolean isRestored() {
+    return member.isRestored();
+  }
+
+  HistoryFeed getHistoryFeed() {
+    return member.getHistoryFeed();
+  }
+
   public CompletableFuture<Restart> forceRestart() {
+    cluster.getReaders().allowAbandonedHistory();
     return member.forceRestart();
   }
 
@@ -341,34 +353,50 @@ public final class SimulatedMember {
   /** Hides the callbacks that follow a crash, which a dead process would not run. */
   private final class CrashFilter implements Application {
     private final Application next;
+    private final CheckpointFilter checkpoints;
 
     CrashFilter(Application next) {
       this.next = next;
+      checkpoints =
+          new CheckpointFilter(
+              cluster, SimulatedMember.this, next, SimulatedMember.this::isRestored);
+    }
+
+    @Override
+    public Optional<Checkpoint> findCheckpoint() {
+      return checkpoints.findCheckpoint();
     }
 
     @Override
     public void onMessage(Message message) {
-      runUnlessCrashed(() -> next.onMessage(cluster.getUnnamedSequences().wrapMessage(message)));
+      runUnlessCrashed(
+          () -> {
+            Application target = checkpoints.selectTarget();
+            target.onMessage(cluster.getUnnamedSequences().wrapMessage(message));
+            if (target.equals(next)) {
+              cluster.getReaders().offerState(message, () -> application.saveState(next));
+            }
+          });
     }
 
     @Override
     public void onView(View view) {
-      runUnlessCrashed(() -> next.onView(view));
+      runUnlessCrashed(() -> checkpoints.selectTarget().onView(view));
     }
 
     @Override
     public void onSwap(SwapRecord swap) {
-      runUnlessCrashed(() -> next.onSwap(swap));
+      runUnlessCrashed(() -> checkpoints.selectTarget().onSwap(swap));
     }
 
     @Override
     public void onRoles(Roles roles) {
-      runUnlessCrashed(() -> next.onRoles(roles));
+      runUnlessCrashed(() -> checkpoints.selectTarget().onRoles(roles));
     }
 
     @Override
     public void onTick(long timestampMicros) {
-      runUnlessCrashed(() -> next.onTick(timestampMicros));
+      runUnlessCrashed(() -> checkpoints.selectTarget().onTick(timestampMicros));
     }
 
     @Override
@@ -378,17 +406,18 @@ public final class SimulatedMember {
 
     @Override
     public void onRestart(Restart restart) {
-      runUnlessCrashed(() -> next.onRestart(restart));
+      runUnlessCrashed(() -> checkpoints.selectTarget().onRestart(restart));
     }
 
     @Override
     public Snapshot takeSnapshot() {
-      return process.isCrashed() ? _ -> {} : next.takeSnapshot();
+      return process.isCrashed() ? _ -> {} : checkpoints.selectTarget().takeSnapshot();
     }
 
     @Override
     public void restore(long index, InputStream snapshot) throws IOException {
       if (!process.isCrashed()) {
+        checkpoints.abandonReplay();
         next.restore(index, snapshot);
       }
     }
