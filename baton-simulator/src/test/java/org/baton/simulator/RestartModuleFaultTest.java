@@ -236,10 +236,10 @@ final class RestartModuleFaultTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 5, 6, 7, 8, 9})
   void gridThatFailsOnAnyHostOfASmallGroupIsNotRolledBack(int hostCount) {
-      for (int faultyIndex = 0; faultyIndex < hostCount; faultyIndex++) {
-        isFaulty = _ -> false;
-        assertGridOutlastsLocalFailure(hostCount, faultyIndex);
- }
+    for (int faultyIndex = 0; faultyIndex < hostCount; faultyIndex++) {
+      isFaulty = _ -> false;
+      assertGridOutlastsLocalFailure(hostCount, faultyIndex);
+    }
   }
 
   private void assertGridOutlastsLocalFailure(int hostCount, int faultyIndex) {
