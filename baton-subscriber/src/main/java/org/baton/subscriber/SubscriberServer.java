@@ -303,7 +303,7 @@ public final class SubscriberServer {
       }
       List<ByteBuf> batch = new ArrayList<>();
       try {
-        batch.add(allocator.directBuffer(MAX_BATCH_BYTES / 4 * 5));
+        batch.add(allocator.buffer(MAX_BATCH_BYTES / 4 * 5));
         if (feed.readEntries(reply.range(), MAX_BATCH_BYTES, batch.getFirst())) {
           List<ByteBuf> retained = List.of(batch.removeFirst());
           scheduler.schedule(0, () -> sendEntries(reply, retained, diskByteCount));
