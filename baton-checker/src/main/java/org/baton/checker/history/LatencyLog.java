@@ -12,6 +12,8 @@ public final class LatencyLog {
   /** Latencies above this value are also recorded with their sender. */
   public static final long OUTLIER_NANOS = 20_000_000;
 
+  static final long UNIT_NANOS = 8192;
+
   /** Receives latencies of the messages scheduled in an interval. An interval can recur. */
   public interface HistogramVisitor {
     void visit(long intervalStartNanos, long maxNanos, Supplier<Histogram> histogram);
@@ -37,7 +39,7 @@ public final class LatencyLog {
 
   /** Returns an empty histogram of nanoseconds with the recorded precision: 1%, or 8 µs. */
   public static Histogram createHistogram() {
-    Histogram histogram = new Histogram(8192, 1L << 24, 2);
+    Histogram histogram = new Histogram(UNIT_NANOS, 1L << 24, 2);
     histogram.setAutoResize(true);
     return histogram;
   }

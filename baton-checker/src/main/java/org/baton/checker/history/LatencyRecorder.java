@@ -27,12 +27,12 @@ final class LatencyRecorder {
 
   private static final int MIN_IDLE_INTERVALS = 2;
   private static final int RECENT_SAMPLE_STRIDE = 16;
-  private static final long MAX_LATENCY_NANOS = 1L << 39;
 
   private static final class OpenInterval {
-    final Histogram histogram = LatencyLog.createHistogram();
+    final LatencyCounts counts = new LatencyCounts();
     int[] maxMicrosBySender = {};
     long interval;
+    long totalCount;
     long maxNanos;
     long lastDeliveryInterval;
   }
@@ -45,6 +45,7 @@ final class LatencyRecorder {
   private final Queue<OpenInterval> openIntervals = new ArrayDeque<>();
   private final Deque<OpenInterval> freeIntervals = new ArrayDeque<>();
   private final int[] countsByStep = new int[(int) (INTERVAL_NANOS / DeliveryTimes.STEP_NANOS) + 1];
+  private final Histogram histogram = LatencyLog.createHistogram();
   private Histogram recentLatencies = LatencyLog.createHistogram();
   private ByteBuffer scratch = ByteBuffer.allocate(0);
   private int senderCount;
@@ -172,25 +173,31 @@ final class LatencyRecorder {
   /**
    * Records the batch from {@code index} while its interval is the same. Returns the next index.
    */
-  private int recordLatencies(int index, long nowNanos) {
-    OpenInterval open =
-        openInterval(Math.floorDiv(Math.min(batchScheduledNanos[index], nowNanos), INTERVAL_NANOS));
+  private int recordLatencies(int firstIndex, long nowNanos) {
+    long firstNanos = Math.min(batchScheduledNanos[firstIndex], nowNanos);
+    OpenInterval open = openInterval(Math.floorDiv(firstNanos, INTERVAL_NANOS));
     long startNanos = open.interval * INTERVAL_NANOS;
     int[] maxMicros = open.maxMicrosBySender;
+    LatencyCounts counts = open.counts;
+    long maxNanos = open.maxNanos;
+    int index = firstIndex;
     do {
       long latencyNanos = computeLatency(batchScheduledNanos[index], nowNanos);
       int sender = batchSenderIndexes[index];
-      open.histogram.recordValue(latencyNanos);
-      open.maxNanos = Math.max(open.maxNanos, latencyNanos);
-      maxMicros[sender] = Math.max(maxMicros[sender], (int) ((latencyNanos + 999) / 1000));
+      counts.addLatency(latencyNanos);
+      maxNanos = Math.max(maxNanos, latencyNanos);
+      if (latencyNanos > 1000L * maxMicros[sender]) {
+        maxMicros[sender] = (int) Math.ceilDiv(latencyNanos, 1000);
+      }
     } while (++index < batchSize
-        && batchScheduledNanos[index] >= startNanos
-        && batchScheduledNanos[index] < startNanos + INTERVAL_NANOS);
+        && Long.compareUnsigned(batchScheduledNanos[index] - startNanos, INTERVAL_NANOS) < 0);
+    open.maxNanos = maxNanos;
+    open.totalCount += index - firstIndex;
     return index;
   }
 
   private static long computeLatency(long scheduledNanos, long nowNanos) {
-    return Math.clamp(nowNanos - Math.min(scheduledNanos, nowNanos), 0, MAX_LATENCY_NANOS);
+    return Math.clamp(nowNanos - Math.min(scheduledNanos, nowNanos), 0, LatencyCounts.MAX_NANOS);
   }
 
   private OpenInterval openInterval(long interval) {
@@ -215,17 +222,19 @@ final class LatencyRecorder {
   }
 
   private void flushInterval(OpenInterval open) {
-    if (open.histogram.getTotalCount() == 0) {
+    if (open.totalCount == 0) {
       return;
     }
-    if (scratch.capacity() < open.histogram.getNeededByteBufferCapacity()) {
-      scratch = ByteBuffer.allocate(open.histogram.getNeededByteBufferCapacity());
+    open.counts.moveTo(histogram, open.totalCount, open.maxNanos);
+    if (scratch.capacity() < histogram.getNeededByteBufferCapacity()) {
+      scratch = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
     }
-    writeHistogram(histograms, open.interval, open.maxNanos, open.histogram, scratch);
+    writeHistogram(histograms, open.interval, open.maxNanos, histogram, scratch);
     if (open.maxNanos > LatencyLog.OUTLIER_NANOS) {
       writeSenderMaxima(outliers, open.interval, open.maxMicrosBySender);
     }
-    open.histogram.reset();
+    histogram.reset();
+    open.totalCount = 0;
     open.maxNanos = 0;
     Arrays.fill(open.maxMicrosBySender, 0);
   }
