@@ -4,11 +4,13 @@ import java.util.concurrent.CompletableFuture;
 import org.baton.api.Baton;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
+import org.baton.api.ZoneStatus;
 import org.baton.core.assembly.ManagedMember;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.state.GroupSettings;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.UpgradeStatus;
+import org.baton.spi.codec.Since;
 
 /**
  * The group as {@code member} knows it.
@@ -21,7 +23,8 @@ public record MemberReport(
     MemberStatus status,
     Diagnostics diagnostics,
     UpgradeStatus upgrade,
-    GroupSettings settings) {
+    GroupSettings settings,
+    @Since(2) ZoneStatus zones) {
   /** See {@link ManagedMember#collectDiagnostics}. */
   public static CompletableFuture<MemberReport> collectFrom(
       ManagedMember member, Diagnostics.Coverage coverage) {
@@ -35,9 +38,7 @@ public record MemberReport(
                     member.getStatus(),
                     it,
                     member.getUpgradeStatus(),
-                    member
-                        .findDurableState()
-                        .map(GroupState::settings)
-                        .orElse(GroupSettings.NONE)));
+                    member.findDurableState().map(GroupState::settings).orElse(GroupSettings.NONE),
+                    member.getZoneStatus()));
   }
 }

@@ -8,14 +8,19 @@ import java.io.OutputStream;
 import java.util.Map;
 import org.baton.core.state.GroupState;
 import org.baton.spi.codec.Codec;
+import org.baton.spi.codec.Since;
 
 /**
  * The group's part of an archived snapshot. The application's bytes follow it.
  *
  * @param senderSequences the last message of each voter, by member id
+ * @param timeMicros the group time
  */
 public record SnapshotHeader(
-    GroupState state, Map<Long, Long> senderSequences, WithheldSwaps withheldSwaps) {
+    GroupState state,
+    Map<Long, Long> senderSequences,
+    WithheldSwaps withheldSwaps,
+    @Since(2) long timeMicros) {
   private static final Codec<SnapshotHeader> CODEC = Codec.of(SnapshotHeader.class);
 
   /** Precedes the length. Format 2 starts with the length, which is never negative. */
