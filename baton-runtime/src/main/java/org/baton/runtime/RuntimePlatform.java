@@ -39,7 +39,7 @@ final class RuntimePlatform implements Platform {
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
 
   /** bin/member-options sets the property. */
-  private static final int MEMBERS_PER_CORE =
+  static final int MEMBERS_PER_CORE =
       Math.max(Integer.getInteger("baton.membersPerCore", 1), 1);
 
   private final TcpNetwork network;

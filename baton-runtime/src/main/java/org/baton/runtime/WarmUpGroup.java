@@ -45,6 +45,11 @@ final class WarmUpGroup implements AutoCloseable {
   /** Likewise for what runs for each slot, which a successor would otherwise interpret. */
   private static final int SMALL_ROUND_COUNT = 50;
 
+  /** Round n has n times these messages from each member, which makes 72,000 in all. */
+  private static final int SINGLE_NODE_MESSAGES_PER_ROUND = 46;
+
+  private static final int SINGLE_NODE_ROUND_COUNT = 40;
+
   /** Every process of a host may warm up at the same time, with two logs each. */
   private static final long LOG_BYTES = 24 << 20;
 
@@ -94,6 +99,28 @@ final class WarmUpGroup implements AutoCloseable {
     if (isSecure()) {
       Baton.createCredentials(directory, name);
     }
+    if (RuntimePlatform.MEMBERS_PER_CORE > 1) {
+      runSingleNode();
+    } else {
+      runSeveralNodes();
+    }
+  }
+
+  /**
+   * Nearly every member of a crowded machine stays a follower, so this takes a third of the CPU
+   * time. See journal/decisions/dense-machines.md.
+   */
+  private void runSingleNode() throws IOException, InterruptedException {
+    startMember(HOSTS.getFirst());
+    startMember(HOSTS.getFirst());
+    await(startSwap(WarmUpJar.createSwapRequest()));
+    await(startSwap(createSwapRequest(0)));
+    for (int round = 0; round < SINGLE_NODE_ROUND_COUNT; round++) {
+      sendRound(round * SINGLE_NODE_MESSAGES_PER_ROUND);
+    }
+  }
+
+  private void runSeveralNodes() throws IOException, InterruptedException {
     for (String host : HOSTS) {
       startMember(host);
     }
@@ -188,16 +215,21 @@ final class WarmUpGroup implements AutoCloseable {
 
   private void sendRounds() throws InterruptedException {
     for (int round = -SMALL_ROUND_COUNT; round <= BULK_ROUND_COUNT; round++) {
-      List<Future<SendResult>> results = new ArrayList<>();
-      for (Member member : members) {
-        for (int count = 8 * round * Math.abs(round); count > 0; count--) {
-          member.offer(payloads.get());
-        }
-        results.add(member.multicast(payloads.get()));
+      sendRound(8 * round * Math.abs(round));
+    }
+  }
+
+  /** Each member sends {@code offerCount} messages, and one more that it waits for. */
+  private void sendRound(int offerCount) throws InterruptedException {
+    List<Future<SendResult>> results = new ArrayList<>();
+    for (Member member : members) {
+      for (int count = offerCount; count > 0; count--) {
+        member.offer(payloads.get());
       }
-      for (Future<SendResult> result : results) {
-        await(result);
-      }
+      results.add(member.multicast(payloads.get()));
+    }
+    for (Future<SendResult> result : results) {
+      await(result);
     }
   }
 

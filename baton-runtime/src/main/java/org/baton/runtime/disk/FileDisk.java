@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.StampedLock;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.baton.core.platform.Disk;
 import org.baton.runtime.memory.Linux;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Disk} in one directory, which at most one member at a time can open for writing. */
 public final class FileDisk implements Disk, Closeable {
   private static final long OPEN_TIMEOUT_SECONDS = 5;
+  private static final Pattern FILE_NAME_PATTERN = Pattern.compile("\\w[\\w.-]*");
   private static final Set<String> VOLATILE_FILE_SYSTEMS =
       Set.of("tmpfs", "ramfs", "devtmpfs", "rootfs");
 
@@ -279,7 +281,7 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   private Path resolveName(String name) {
-    if (!name.matches("\\w[\\w.-]*") || name.equals(DirectoryLock.FILE_NAME)) {
+    if (!FILE_NAME_PATTERN.matcher(name).matches() || name.equals(DirectoryLock.FILE_NAME)) {
       throw new IllegalArgumentException("'" + name + "' is not a data file name");
     }
     return getDirectory().resolve(name);
