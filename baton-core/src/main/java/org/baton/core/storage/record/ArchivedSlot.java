@@ -132,6 +132,10 @@ public record ArchivedSlot(
         new Header(eventsBefore, senders, references, eventsAfter, state, timeMicros));
   }
 
+  public ArchivedSlot withoutRuns() {
+    return new ArchivedSlot(eventsBefore, List.of(), eventsAfter, state, timeMicros);
+  }
+
   boolean isEmpty() {
     return eventsBefore.isEmpty() && runs.isEmpty() && eventsAfter.isEmpty() && state.isEmpty();
   }
@@ -163,9 +167,14 @@ public record ArchivedSlot(
 
   /** The result has no commands, and serves only the application. */
   public ExecutedSlot toExecutedSlot(ArchivePosition position) {
+    return toExecutedSlot(position, countMessages());
+  }
+
+  /** For a result of {@link #withoutRuns}, whose runs had {@code messageCount} messages. */
+  public ExecutedSlot toExecutedSlot(ArchivePosition position, long messageCount) {
     return new ExecutedSlot(
         position.slotIndex(),
-        position.lastIndex() - countMessages() + 1,
+        position.lastIndex() - messageCount + 1,
         position.lastIndex(),
         timeMicros,
         eventsBefore,
