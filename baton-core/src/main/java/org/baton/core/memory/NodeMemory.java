@@ -391,7 +391,9 @@ public final class NodeMemory implements AutoCloseable {
       int chunkBytes = region.getChunkBytes();
       long chunkCount = Math.min(region.computeLogBytes() / chunkBytes, Layout.MAX_CHUNK_COUNT);
       allocateRange(Layout.getChunkAddress(0, chunkBytes), chunkCount * chunkBytes);
-      region.compareAndSetWord(Layout.LOG_CHUNK_COUNT, 0, chunkCount);
+      if (region.compareAndSetWord(Layout.LOG_CHUNK_COUNT, 0, chunkCount)) {
+        region.useHugePages(Layout.getChunkAddress(0, chunkBytes), chunkCount * chunkBytes);
+      }
     }
     self.clear();
     updateWord(Layout.SLOT_COUNT, count -> Math.max(count, slotIndex + 1));

@@ -49,6 +49,12 @@ public interface NodeRegion {
   boolean allocate(long address, long byteCount);
 
   /**
+   * Moves an allocated range to huge pages if possible, which count against this process's memory
+   * limit. Does not block.
+   */
+  default void useHugePages(long address, long byteCount) {}
+
+  /**
    * Spares later writes to the log's range their page faults. Does not block, and ignores the calls
    * after the first with any bytes.
    */

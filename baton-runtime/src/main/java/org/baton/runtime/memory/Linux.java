@@ -36,6 +36,11 @@ public final class Linux {
   private static final int FADV_DONTNEED = 4;
   private static final int MADV_DONTDUMP = 16;
   private static final int MADV_POPULATE_READ = 22;
+  private static final int MADV_COLLAPSE = 25;
+  private static final int PROT_READ = 1;
+  private static final int PROT_WRITE = 2;
+  private static final int MAP_SHARED = 1;
+  private static final int MAP_FIXED = 0x10;
   private static final int FUTEX_REQUEUE = 3;
   private static final int FUTEX_WAIT_BITSET = 9;
   private static final int FUTEX_WAKE_BITSET = 10;
@@ -65,6 +70,7 @@ public final class Linux {
 
   private enum SystemCall {
     CLOSE(3, 57),
+    MMAP(9, 222),
     MADVISE(28, 233),
     FCNTL(72, 25),
     STATFS(137, 43),
@@ -208,6 +214,27 @@ public final class Linux {
    */
   static boolean populatePages(MemorySegment range) {
     return SystemCall.MADVISE.invoke(range.address(), range.byteSize(), MADV_POPULATE_READ, 0) == 0;
+  }
+
+  /** Returns false before Linux 6.1, and if a page is busy or no huge page is available. */
+  static boolean collapsePages(MemorySegment range) {
+    return SystemCall.MADVISE.invoke(range.address(), range.byteSize(), MADV_COLLAPSE, 0) == 0;
+  }
+
+  /** Replaces the mapping of {@code range} with the file's bytes from {@code offset}. */
+  static void remapFile(MemorySegment range, int descriptor, long offset) throws IOException {
+    int protection = range.isReadOnly() ? PROT_READ : PROT_READ | PROT_WRITE;
+    long address =
+        SystemCall.MMAP.invoke(
+            range.address(),
+            range.byteSize(),
+            protection,
+            MAP_SHARED | MAP_FIXED,
+            descriptor,
+            offset);
+    if (address != range.address()) {
+      throw new IOException("cannot map " + range.byteSize() + " bytes at offset " + offset);
+    }
   }
 
   static void excludeFromCoreDumps(MemorySegment mapping) {

@@ -2,6 +2,7 @@ package org.baton.runtime.memory;
 
 import static java.nio.channels.FileChannel.MapMode.READ_ONLY;
 import static java.nio.channels.FileChannel.MapMode.READ_WRITE;
+import static org.baton.runtime.memory.NodeFile.HUGE_PAGE_BYTES;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.baton.core.memory.NodeRegion;
@@ -27,6 +29,8 @@ final class MappedRegion implements NodeRegion {
   private static final Logger LOG = PlainTextLogger.getLogger(MappedRegion.class);
   private static final int CHUNK_BYTES = 1 << 20;
   private static final long MIN_LOG_BYTES = 64 << 20;
+  private static final int MAX_COLLAPSE_FAILURES = 5;
+  private static final long COLLAPSE_RETRY_NANOS = 10_000_000;
   private static final int WORDS_BYTES = WORD_COUNT * Long.BYTES;
   static final long DATA_OFFSET =
       Math.ceilDiv(FutexThreads.BYTES + WORDS_BYTES, 64 << 10) * (64L << 10);
@@ -129,6 +133,31 @@ final class MappedRegion implements NodeRegion {
   @Override
   public boolean allocate(long address, long byteCount) {
     return file.allocateRange(DATA_OFFSET + address, byteCount);
+  }
+
+  /**
+   * Each member reads all of the log, and saves a tenth of that time with huge pages. See
+   * journal/decisions/huge-pages.md.
+   */
+  @Override
+  public void useHugePages(long address, long byteCount) {
+    MemorySegment range = writableData.segment.asSlice(address, byteCount);
+    Thread.ofPlatform().name("baton-huge-pages").daemon().start(() -> collapseRange(range));
+  }
+
+  /** Another member may be mapping or writing a page, so a few attempts may fail. */
+  private void collapseRange(MemorySegment range) {
+    long offset = Math.floorMod(-range.address(), HUGE_PAGE_BYTES);
+    int failureCount = 0;
+    while (offset + HUGE_PAGE_BYTES <= range.byteSize() && failureCount < MAX_COLLAPSE_FAILURES) {
+      if (file.collapsePages(range.asSlice(offset, HUGE_PAGE_BYTES))) {
+        offset += HUGE_PAGE_BYTES;
+        failureCount = 0;
+      } else {
+        failureCount++;
+        LockSupport.parkNanos(COLLAPSE_RETRY_NANOS);
+      }
+    }
   }
 
   /** A first write to a page costs three to six times as much as a later one. */

@@ -23,6 +23,8 @@ import org.baton.runtime.memory.Linux.Lock;
  * {@link #close}, methods have no effect. Thread-safe.
  */
 final class NodeFile {
+  static final long HUGE_PAGE_BYTES = 2 << 20;
+
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rw-------");
   private static final int USAGE_LOCK_OFFSET = 0;
@@ -65,12 +67,19 @@ final class NodeFile {
     return (int) new UnixSystem().getUid();
   }
 
-  /** The mapping ends when it is unreachable. The file grows as necessary. */
-  MemorySegment map(FileChannel.MapMode mode, long offset, long byteCount) throws IOException {
+  /**
+   * The mapping ends when it is unreachable. The file grows as necessary. Addresses and offsets are
+   * equal modulo {@link #HUGE_PAGE_BYTES}, which the kernel does not arrange.
+   */
+  synchronized MemorySegment map(FileChannel.MapMode mode, long offset, long byteCount)
+      throws IOException {
     try (FileChannel channel = FileChannel.open(getDescriptorPath(), READ, WRITE)) {
-      MemorySegment mapping = channel.map(mode, offset, byteCount, Arena.ofAuto());
+      MemorySegment area = channel.map(mode, offset, byteCount + HUGE_PAGE_BYTES, Arena.ofAuto());
+      MemorySegment mapping =
+          area.asSlice(Math.floorMod(offset - area.address() + Long.getLong("skew", 0), HUGE_PAGE_BYTES), byteCount);
+      Linux.remapFile(mapping, descriptor, offset);
       // A core dump would allocate every hole.
-      Linux.excludeFromCoreDumps(mapping);
+      Linux.excludeFromCoreDumps(area);
       return mapping;
     }
   }
@@ -86,6 +95,11 @@ final class NodeFile {
   /** Returns false once this file is closed, because that could allocate its pages again. */
   synchronized boolean populatePages(MemorySegment range) {
     return descriptor != CLOSED && Linux.populatePages(range);
+  }
+
+  /** Like {@link #populatePages}, for {@link Linux#collapsePages}. */
+  synchronized boolean collapsePages(MemorySegment range) {
+    return descriptor != CLOSED && Linux.collapsePages(range);
   }
 
   synchronized boolean tryLockSlot(int slotIndex) {
