@@ -46,6 +46,8 @@ public final class MemberJvmOptions {
             "-Xmx" + memoryBudgetMib + "m",
             "-XX:MaxDirectMemorySize=" + nodeBudgetMib + "m",
             "-XX:+ExitOnOutOfMemoryError",
+            // The recorder calls the intrinsic of its checksum.
+            "--add-opens=java.base/java.util.zip=ALL-UNNAMED",
             // Standard output carries the reports.
             "-XX:+DisplayVMOutputToStderr",
             "-Xlog:disable",

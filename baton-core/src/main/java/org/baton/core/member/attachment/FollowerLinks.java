@@ -29,6 +29,8 @@ public final class FollowerLinks {
   private final Set<Peer> redirectedSenders = new HashSet<>();
   private long redirectStartNanos;
   private @Nullable List<Peer> openLinks;
+  private @Nullable Node lastNode;
+  private boolean isStandby;
 
   public FollowerLinks(LocalMember local, StreamConsumer consumer) {
     this.platform = local.platform();
@@ -47,7 +49,10 @@ public final class FollowerLinks {
       openLinks = null;
       return false;
     }
-    boolean isStandby = node.isDelegateOrStandby(selfId);
+    if (!node.equals(lastNode)) {
+      lastNode = node;
+      isStandby = node.isDelegateOrStandby(selfId);
+    }
     List<Peer> links = isStandby ? consumer.getLinkedMembers() : List.of();
     if (!links.equals(openLinks)) {
       openLinks = links;
