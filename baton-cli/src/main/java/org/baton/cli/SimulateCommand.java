@@ -65,6 +65,11 @@ final class SimulateCommand implements Callable<Integer> {
   private boolean gaps;
 
   @Option(
+      names = "--clocks",
+      description = "Add ticks, read barriers, and a host whose wall clock is wrong and jumps.")
+  private boolean clocks;
+
+  @Option(
       names = "--overload",
       description =
           "Give work a cost, draw bursts and slow hosts, and check goodput and delivery gaps during them. The defaults become 6..60 members, 1 to 10 per host.")
@@ -90,6 +95,9 @@ final class SimulateCommand implements Callable<Integer> {
     if (Stream.of(overload, backlog, gaps).filter(it -> it).count() > 1) {
       throw new IllegalArgumentException("--overload, --backlog and --gaps exclude each other");
     }
+    if (clocks && (overload || marketOpenCase.isPresent())) {
+      throw new IllegalArgumentException("--clocks excludes --overload and --market-open");
+    }
     if (overload) {
       seeds.limitThreadsToHeap(
           OverloadSettings.estimateHeapBytes(memberCounts.map(CountRange::max).orElse(0)));
@@ -111,6 +119,7 @@ final class SimulateCommand implements Callable<Integer> {
                 + (archive ? " --archive" : "")
                 + (backlog ? " --backlog" : "")
                 + (gaps ? " --gaps" : "")
+                + (clocks ? " --clocks" : "")
                 + (overload ? " --overload" : "")
                 + marketOpenCase.map(name -> " --market-open " + name).orElse("")
                 + members.map(text -> " --members " + text).orElse("")
@@ -141,6 +150,9 @@ final class SimulateCommand implements Callable<Integer> {
     }
     if (backlog) {
       settings = settings.withBacklog();
+    }
+    if (clocks) {
+      settings = settings.withClocks();
     }
     if (gaps) {
       settings = settings.withGaps();

@@ -10,8 +10,11 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
@@ -19,11 +22,17 @@ import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.Message;
 import org.baton.api.MessageId;
+import org.baton.api.MessagePosition;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
+import org.baton.api.NamedSendResult;
+import org.baton.api.NamedSender;
 import org.baton.api.Refusal;
 import org.baton.api.SendResult;
 import org.baton.api.Snapshot;
+import org.baton.api.SubscriberConfig;
+import org.baton.api.Subscription;
+import org.baton.api.SubscriptionStart;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.junit.jupiter.api.Test;
@@ -95,9 +104,45 @@ class ApiGuideTest {
       SwapRecord swap = member.swap(operator.sign("orders", request)).get();
       assertThat(swap.state()).isEqualTo(SwapRecord.State.COMPLETED);
 
+      AtomicLong auditedSum = new AtomicLong();
+      AtomicReference<MessagePosition> resumePosition = new AtomicReference<>();
+      Credentials readOnly = Credentials.inDirectory(directory, "subscriber");
+      SubscriberConfig config = new SubscriberConfig("orders", "audit", seeds, readOnly);
+      Subscription subscription =
+          Baton.subscribe(
+              config,
+              SubscriptionStart.oldest(),
+              message -> {
+                auditedSum.addAndGet(message.payload().getLong());
+                resumePosition.set(message.position());
+              });
+      subscription.whenStarted().get();
+      waitUntil(() -> auditedSum.get() == 42);
+      subscription.close();
+      assertThat(resumePosition.get().index()).isEqualTo(2);
+
+      sendLog(member);
+
       member.leave().get();
       assertThat(joinerTotal.sum).hasValue(42);
       waitUntil(() -> founderTotal.sum.get() == 42);
     }
+  }
+
+  /** The sample of docs/named-senders.md. */
+  private static void sendLog(Member member) throws Exception {
+    List<byte[]> log = List.of(new byte[8], new byte[8]);
+    List<CompletableFuture<NamedSendResult>> results = new ArrayList<>();
+
+    NamedSender sender = member.openSender("gateway-7").get();
+    for (long number = sender.getAcceptedNumber() + 1; number <= log.size(); number++) {
+      results.add(sender.send(number, log.get((int) number - 1)));
+    }
+
+    assertThat(results.getLast().get()).isEqualTo(new NamedSendResult.Accepted(2));
+    assertThat(sender.offer(5, ByteBuffer.allocate(8))).isEqualTo(5);
+    assertThat(sender.offer(4, ByteBuffer.allocate(8))).isEqualTo(Refusal.OUT_OF_ORDER.code());
+    assertThat(member.openSender("gateway-7").get().getAcceptedNumber()).isEqualTo(5);
+    assertThat(sender.isFenced()).isTrue();
   }
 }

@@ -65,6 +65,21 @@ public sealed interface HistoryEvent {
 
   record Resolved(long timeNanos, MessageId id, Resolution resolution) implements HistoryEvent {}
 
+  /** {@code deliveredIndex} is the member's own last index at the callback. */
+  record Ticked(long timeNanos, long deliveredIndex, long timestampMicros)
+      implements HistoryEvent {}
+
+  /**
+   * A message or tick after {@code deliveredIndex} had a lower timestamp than the one before it.
+   */
+  record TimeDecreased(long timeNanos, long deliveredIndex, long previousMicros, long actualMicros)
+      implements HistoryEvent {}
+
+  /**
+   * A read barrier of {@code requestNanos} has completed, and the application had {@code index}.
+   */
+  record BarrierPassed(long timeNanos, long requestNanos, long index) implements HistoryEvent {}
+
   record LeaveRequested(long timeNanos) implements HistoryEvent {}
 
   record Terminated(long timeNanos, Termination termination) implements HistoryEvent {}
@@ -74,6 +89,28 @@ public sealed interface HistoryEvent {
 
   /** The delivery at {@code index} was {@code id}, not its sender's sequence {@code expected}. */
   record SequenceSkipped(long timeNanos, long index, MessageId id, long expected)
+      implements HistoryEvent {}
+
+  /** The opening of {@code name} has answered {@code number}. Its member counts {@code owner}. */
+  record NameOpened(long timeNanos, long requestNanos, long owner, String name, long number)
+      implements HistoryEvent {}
+
+  record RetirementRequested(long timeNanos, String name) implements HistoryEvent {}
+
+  /** A named send has started, or has got its result. Its payload is unique. */
+  record NamedSend(long timeNanos, long owner, long number, long payloadHash, Stage stage)
+      implements HistoryEvent {
+    public enum Stage {
+      STARTED,
+      ACCEPTED,
+      REPEATED,
+      REFUSED,
+      UNKNOWN
+    }
+  }
+
+  record NamedDelivery(
+      long timeNanos, long index, long senderId, String name, long number, long payloadHash)
       implements HistoryEvent {}
 
   /** The run ended while the member had {@code modules} bound. */

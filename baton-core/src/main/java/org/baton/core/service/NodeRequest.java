@@ -7,11 +7,16 @@ import org.baton.core.latency.Stage;
 import org.baton.core.state.Command;
 import org.baton.core.state.Joiner;
 import org.baton.core.state.SyncReport;
+import org.baton.spi.codec.Since;
 
 /** A message from a member to its node. It may be lost, so its sender repeats it. */
 public sealed interface NodeRequest {
   /** Asks the node to send {@code command} to the proposer. */
   record Submit(Command command) implements NodeRequest {}
+
+  /** Asks for a {@link StreamRecord.BarrierExecuted} with {@code sequence}. */
+  @Since(2)
+  record RequestBarrier(long sequence) implements NodeRequest {}
 
   /** The member's archive has changed, or a heartbeat interval has passed. */
   record ReportSync(SyncReport report) implements NodeRequest {}

@@ -3,15 +3,18 @@ package org.baton.simulator.cluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Application;
 import org.baton.api.Departure;
+import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.Message;
@@ -31,6 +34,7 @@ import org.baton.checker.FinalViews;
 import org.baton.checker.history.History;
 import org.baton.checker.history.HistoryRecorder;
 import org.baton.checker.history.MemoryHistorySink;
+import org.baton.checker.history.RecordedSender;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.join.StartMode;
@@ -53,6 +57,7 @@ public final class SimulatedMember {
   private final HistoryRecorder recorder;
   private final SimulatedApplication application;
   private final StackMember member;
+  private final Member renumberedMember;
   private final List<CompletableFuture<?>> requests = new ArrayList<>();
   private @Nullable MemberStatus statusAtCrash;
   private Set<Long> recordedVoterIdsAtCrash = Set.of();
@@ -78,7 +83,8 @@ public final class SimulatedMember {
     application = new SimulatedApplication(cluster, this);
     Application callbacks = new CrashFilter(recorder.wrap(application));
     member = StackMember.start(self, config, callbacks, process, mode);
-    recorder.attach(member);
+    renumberedMember = cluster.getUnnamedSequences().wrapMember(member);
+    recorder.attach(renumberedMember);
     process.start(member);
   }
 
@@ -150,11 +156,33 @@ public final class SimulatedMember {
     return result;
   }
 
+  public CompletableFuture<RecordedSender> openSender(String name) {
+    return addRequest(recorder.openSender(name));
+  }
+
+  public Map<String, Long> getSenderNames() {
+    return member.getSenderNames();
+  }
+
+  /** The run fails unless {@code result} completes. */
+  <T> CompletableFuture<T> addRequest(CompletableFuture<T> result) {
+    requests.add(result);
+    return result;
+  }
+
   /** Calls {@link Member#resolve}, and records the answer for the checker. */
   public Resolution resolve(MessageId id) {
     Resolution resolution = recorder.resolve(id);
     cluster.getTotals().add("resolutions", resolution.name(), 1);
     return resolution;
+  }
+
+  /** Calls {@link Member#readBarrier}, and records the result for the checker. */
+  public CompletableFuture<Long> readBarrier() {
+    requests.removeIf(CompletableFuture::isDone);
+    CompletableFuture<Long> result = recorder.readBarrier();
+    requests.add(result);
+    return result;
   }
 
   /** Acts as an operator. Only the leader executes the request. */
@@ -227,7 +255,7 @@ public final class SimulatedMember {
   /** Records the first final resolution of each of {@code ids}, and the new swap outcomes. */
   void recordFinalAnswers(List<MessageId> ids) {
     for (MessageId id : ids) {
-      if (!resolvedIds.contains(id) && member.resolve(id) != Resolution.PENDING) {
+      if (!resolvedIds.contains(id) && renumberedMember.resolve(id) != Resolution.PENDING) {
         resolvedIds.add(id);
         resolve(id);
       }
@@ -287,7 +315,7 @@ public final class SimulatedMember {
               .formatted(this, sentSequence, getAcceptedSequence()));
     }
     return hasPendingRequest()
-        ? Optional.of(this + " has a swap without result")
+        ? Optional.of(this + " has a request without result")
         : Optional.empty();
   }
 
@@ -320,7 +348,7 @@ public final class SimulatedMember {
 
     @Override
     public void onMessage(Message message) {
-      runUnlessCrashed(() -> next.onMessage(message));
+      runUnlessCrashed(() -> next.onMessage(cluster.getUnnamedSequences().wrapMessage(message)));
     }
 
     @Override
@@ -336,6 +364,16 @@ public final class SimulatedMember {
     @Override
     public void onRoles(Roles roles) {
       runUnlessCrashed(() -> next.onRoles(roles));
+    }
+
+    @Override
+    public void onTick(long timestampMicros) {
+      runUnlessCrashed(() -> next.onTick(timestampMicros));
+    }
+
+    @Override
+    public Optional<Duration> getTickInterval() {
+      return next.getTickInterval();
     }
 
     @Override

@@ -23,6 +23,7 @@ import org.baton.simulator.platform.SeededRandom;
  * @param triggerRate the share of faults that wait for a milestone
  * @param protectsMajority no crash may leave the view without a running majority
  * @param hasSmallLogs each node's log holds less than a second of the traffic
+ * @param hasClockFaults see {@link #withClocks}
  */
 public record RunSettings(
     Profile profile,
@@ -37,7 +38,8 @@ public record RunSettings(
     double triggerRate,
     boolean protectsMajority,
     Duration meanSwapInterval,
-    boolean hasSmallLogs) {
+    boolean hasSmallLogs,
+    boolean hasClockFaults) {
 
   private static final CountRange SMALL_GROUPS = new CountRange(3, 30);
 
@@ -93,6 +95,7 @@ public record RunSettings(
         random.choose(List.of(0.1, 0.5, isChurn ? 0.5 : 0.9)),
         isMild || random.nextBoolean(0.95),
         Duration.ofNanos(random.nextNanos(300, 5000)),
+        false,
         false);
   }
 
@@ -106,6 +109,25 @@ public record RunSettings(
                     random.choose(List.of(1, 2, 3, 3, 3, 4, 5, 7, 7)),
                     (long) random.nextLogUniform(1 << 10, 1 << 20)))
             .withZoneCount(random.choose(List.of(0, 0, 0, 2, 3))));
+  }
+
+  /** Adds ticks, read barriers and a wrong wall clock. See {@link ClockSchedule}. */
+  public RunSettings withClocks() {
+    return new RunSettings(
+        profile,
+        cluster,
+        network,
+        workload,
+        maxTaskDelayNanos,
+        duration,
+        faultKinds,
+        meanFaultInterval,
+        maxFaultMillis,
+        triggerRate,
+        protectsMajority,
+        meanSwapInterval,
+        hasSmallLogs,
+        true);
   }
 
   /** Spreads the initial members over as few hosts as have {@code count} members at most. */
@@ -169,7 +191,8 @@ public record RunSettings(
         triggerRate,
         protectsMajority,
         meanSwapInterval,
-        smallLogs);
+        smallLogs,
+        hasClockFaults);
   }
 
   private static ClusterSettings drawCluster(SeededRandom random, int memberCount, boolean isMild) {

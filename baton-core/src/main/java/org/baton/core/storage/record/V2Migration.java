@@ -23,6 +23,7 @@ import org.baton.api.View;
 import org.baton.core.block.Block;
 import org.baton.core.platform.Release;
 import org.baton.core.slot.ExecutedSlot.DeliveredRun;
+import org.baton.core.slot.SenderNames;
 import org.baton.core.slot.SlotEvent;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.Durability;
@@ -69,7 +70,7 @@ final class V2Migration {
   static SnapshotHeader decodeSnapshotHeader(byte[] bytes) {
     V2.SnapshotHeader old = Codec.ofFixedLayout(V2.SnapshotHeader.class).decode(bytes);
     return new SnapshotHeader(
-        toGroupState(old.state()), old.senderSequences(), WithheldSwaps.NONE, 0);
+        toGroupState(old.state()), old.senderSequences(), WithheldSwaps.NONE, 0, SenderNames.NONE);
   }
 
   static ArchivedSlot decodeSlot(ByteBuffer payload) {

@@ -14,6 +14,7 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.member.history.CatchUpPort;
+import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.transfer.SnapshotDelay;
@@ -21,6 +22,7 @@ import org.baton.core.platform.Platform;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.EventSlots;
+import org.baton.core.slot.SenderNames;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
@@ -85,7 +87,8 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
         START.state(),
         Map.of(SELF.id(), 1L),
         Optional.empty(),
-        0);
+        0,
+        SenderNames.NONE);
   }
 
   /** On a follower, the protocol thread can terminate before the node thread ends its batch. */
@@ -160,11 +163,12 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
         new StreamConsumer(
             local,
             new DurableOutput(
-                () -> 0,
+                local.platform(),
                 sends,
                 queue,
                 new StatusPublisher(),
-                new MemoryHistory(local, () -> false)),
+                new MemoryHistory(local, () -> false),
+                new HistoryFeed(local)),
             _ -> {},
             terminator,
             _ -> {});
