@@ -45,8 +45,8 @@ final class WarmUpGroup implements AutoCloseable {
   /** Likewise for what runs for each slot, which a successor would otherwise interpret. */
   private static final int SMALL_ROUND_COUNT = 50;
 
-  /** Round n has n times these messages from each member, which makes 72,000 in all. */
-  private static final int SINGLE_NODE_MESSAGES_PER_ROUND = 46;
+  /** Round n has n times these messages from each member, which makes 218,000 in all. */
+  private static final int SINGLE_NODE_MESSAGES_PER_ROUND = 140;
 
   private static final int SINGLE_NODE_ROUND_COUNT = 40;
 
