@@ -6,16 +6,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs the tests in {@code clients/python} against daemons from this build. */
+/**
+ * Runs the tests in {@code clients/python} and {@code clients/c} against daemons from this build.
+ */
 class PythonClientTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
-  @Test
-  void pythonTestsPass(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"clients/python", "clients/c"})
+  void pythonTestsPass(String clientDirectory, @TempDir Path directory) throws Exception {
     Path home = Path.of(System.getProperty("baton.home"));
     Path log = directory.resolve("output.log");
     List<String> batonCommand =
@@ -27,7 +31,7 @@ class PythonClientTest {
             BatonCommand.class.getName());
     ProcessBuilder builder =
         new ProcessBuilder("python3", "-B", "-m", "unittest")
-            .directory(home.resolve("clients/python").toFile())
+            .directory(home.resolve(clientDirectory).toFile())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile());
     builder.environment().put("BATON_COMMAND", new JsonMapper().writeValueAsString(batonCommand));
