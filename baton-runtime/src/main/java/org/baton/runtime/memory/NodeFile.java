@@ -76,7 +76,7 @@ final class NodeFile {
     try (FileChannel channel = FileChannel.open(getDescriptorPath(), READ, WRITE)) {
       MemorySegment area = channel.map(mode, offset, byteCount + HUGE_PAGE_BYTES, Arena.ofAuto());
       MemorySegment mapping =
-          area.asSlice(Math.floorMod(offset - area.address() + Long.getLong("skew", 0), HUGE_PAGE_BYTES), byteCount);
+          area.asSlice(Math.floorMod(offset - area.address(), HUGE_PAGE_BYTES), byteCount);
       Linux.remapFile(mapping, descriptor, offset);
       // A core dump would allocate every hole.
       Linux.excludeFromCoreDumps(area);
