@@ -90,6 +90,10 @@ final class StackDriver implements Network.Receiver {
     return status;
   }
 
+  boolean isRestored() {
+    return deliveryQueue.isRestored();
+  }
+
   DurableOutput getOutput() {
     return output;
   }

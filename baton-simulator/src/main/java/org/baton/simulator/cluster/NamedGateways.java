@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import org.baton.api.Member;
 import org.baton.api.NameException;
 import org.baton.api.NamedSendResult;
 import org.baton.api.Refusal;
@@ -86,6 +87,9 @@ final class NamedGateways {
       gateway.nextNumber += gateway.nameIndex == 1 ? random.nextInt(1, 3) : 1;
     }
     byte[] payload = content.length < MIN_PAYLOAD_BYTES ? new byte[MIN_PAYLOAD_BYTES] : content;
+    if (random.nextBoolean(0.01)) {
+      payload = new byte[Member.MAX_MESSAGE_BYTES + 1];
+    }
     System.arraycopy(random.nextBytes(MIN_PAYLOAD_BYTES), 0, payload, 0, MIN_PAYLOAD_BYTES);
     ByteBuffer.wrap(payload).putLong(cluster.getWorld().getNanos());
     gateway.member.addRequest(
