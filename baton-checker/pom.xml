@@ -11,6 +11,10 @@
   <name>Baton checker</name>
   <description>Records member histories and checks them against the invariants.</description>
 
+  <properties>
+    <surefire.module.options>--add-opens=java.base/java.util.zip=ALL-UNNAMED</surefire.module.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.baton</groupId>

@@ -130,7 +130,7 @@ public final class BatonRuntime implements Baton.Implementation {
       MemberConfig config, Supplier<Application> applications, Supplier<ByteBuffer> payloads)
       throws IOException, InterruptedException {
     checkNettyVersion();
-    WarmUpGroup.warmUp(config, applications, payloads);
+    WarmUpGroup.warmUp(config, applications, payloads, RuntimePlatform.MEMBERS_PER_CORE);
   }
 
   @Override

@@ -79,11 +79,11 @@ final class WarmUpGroup implements AutoCloseable {
    * The next attempt finds those classes loaded.
    */
   static void warmUp(
-      MemberConfig template, Supplier<Application> applications, Supplier<ByteBuffer> payloads)
+      MemberConfig template, Supplier<Application> applications, Supplier<ByteBuffer> payloads, int membersPerCore)
       throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try (var group = new WarmUpGroup(template, applications, payloads)) {
-        group.run();
+        group.run(membersPerCore);
         break;
       } catch (IllegalStateException e) {
         if (attempt == MAX_ATTEMPTS) {
@@ -95,11 +95,11 @@ final class WarmUpGroup implements AutoCloseable {
     awaitCompiler();
   }
 
-  private void run() throws IOException, InterruptedException {
+  private void run(int membersPerCore) throws IOException, InterruptedException {
     if (isSecure()) {
       Baton.createCredentials(directory, name);
     }
-    if (RuntimePlatform.MEMBERS_PER_CORE > 1) {
+    if (membersPerCore > 1) {
       runSingleNode();
     } else {
       runSeveralNodes();
@@ -107,7 +107,7 @@ final class WarmUpGroup implements AutoCloseable {
   }
 
   /**
-   * Nearly every member of a crowded machine stays a follower, so this takes a third of the CPU
+   * Nearly every member of a crowded machine stays a follower, so this takes half of the CPU
    * time. See journal/decisions/dense-machines.md.
    */
   private void runSingleNode() throws IOException, InterruptedException {

@@ -52,6 +52,30 @@ class WarmUpTest extends GroupTestBase {
   }
 
   @Test
+  void warmUpOfACrowdedMachineHasTwoMembersAndPassesTheThresholdsOfItsCompiler(
+      @TempDir Path directory) throws Exception {
+    MemberConfig config =
+        MemberConfig.builder("orders", "127.0.0.1:0")
+            .memoryOnly()
+            .sharedMemoryDirectory(directory)
+            .disableSecurity()
+            .build();
+    var applicationCount = new AtomicInteger();
+    var deliveryCount = new LongAdder();
+    Supplier<Application> applications =
+        () -> {
+          applicationCount.incrementAndGet();
+          return _ -> deliveryCount.increment();
+        };
+
+    WarmUpGroup.warmUp(config, applications, () -> ByteBuffer.allocate(100), 12);
+
+    assertThat(applicationCount).hasValue(2);
+    assertThat(deliveryCount.sum()).isGreaterThan(2 << 16);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
   void warmUpJarHasALoadableCopyOfEveryBuiltInModule() throws Exception {
     SwapRequest request = WarmUpJar.createSwapRequest();
 

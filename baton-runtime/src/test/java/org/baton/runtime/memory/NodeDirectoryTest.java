@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -52,6 +54,22 @@ class NodeDirectoryTest {
             NodeDirectory.computeSharedMemoryId(directory, "group", "other"));
     Files.delete(other);
     assertThat(NodeDirectory.computeSharedMemoryId(other, "group", "host")).isZero();
+  }
+
+  @Test
+  void mappingsOfOneOffsetShareTheirBytesAndAreAlignedForHugePages() throws IOException {
+    NodeFile file = NodeFile.create(directory.resolve("node"));
+    long offset = 3 << 16;
+    MemorySegment writable = file.map(FileChannel.MapMode.READ_WRITE, offset, 5 << 20);
+    MemorySegment readable = file.map(FileChannel.MapMode.READ_ONLY, offset + 4096, 5 << 20);
+
+    writable.asByteBuffer().putLong(4096, 17);
+
+    assertThat(readable.asByteBuffer().getLong(0)).isEqualTo(17);
+    assertThat(readable.isReadOnly()).isTrue();
+    assertThat(writable.address() % NodeFile.HUGE_PAGE_BYTES).isEqualTo(offset);
+    assertThat(readable.address() % NodeFile.HUGE_PAGE_BYTES).isEqualTo(offset + 4096);
+    file.close();
   }
 
   @Test
