@@ -77,7 +77,7 @@ final class RegisterHistory {
     List<String> conflicts = new ArrayList<>();
     TreeMap<Long, Zone> forwardZones = new TreeMap<>();
     Comparator<Zone> order =
-        Comparator.comparing((Zone zone) -> !zone.isForward()).thenComparing(Zone::minEndNanos);
+        Comparator.comparing((Zone zone) -> !zone.isForward()).thenComparingLong(Zone::minEndNanos);
     for (Zone zone : zones.stream().sorted(order).toList()) {
       var earlier =
           zone.isForward()

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClockSchedule {
   private static final long START_EPOCH_MICROS = DAYS.toMicros(20_000);
-  private static final long MAX_ERROR_MICROS = DAYS.toMicros(1000);
+  private static final double MAX_ERROR_MICROS = (double) DAYS.toMicros(1000);
 
   /** The correct clocks differ by a tenth of this. */
   private static final long TOLERANCE_MICROS = MILLISECONDS.toMicros(1);
