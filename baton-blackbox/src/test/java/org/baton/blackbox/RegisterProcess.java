@@ -139,9 +139,13 @@ final class RegisterProcess {
         .lines()
         .map(seed -> new SwapRequests(new Random(Long.parseLong(seed)), null).drawValidRequest())
         .forEach(
-            request -> { var _ = current.member()
-                    .swap(operator.sign(GROUP, request))
-                    .thenAccept(swap -> System.out.println("SWAP " + swap.state())); });
+            request -> {
+              var _ =
+                  current
+                      .member()
+                      .swap(operator.sign(GROUP, request))
+                      .thenAccept(swap -> System.out.println("SWAP " + swap.state()));
+            });
     Runtime.getRuntime().halt(0);
   }
 }
