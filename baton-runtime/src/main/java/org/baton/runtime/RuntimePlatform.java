@@ -39,8 +39,7 @@ final class RuntimePlatform implements Platform {
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
 
   /** bin/member-options sets the property. */
-  static final int MEMBERS_PER_CORE =
-      Math.max(Integer.getInteger("baton.membersPerCore", 1), 1);
+  static final int MEMBERS_PER_CORE = Math.max(Integer.getInteger("baton.membersPerCore", 1), 1);
 
   private final TcpNetwork network;
   private final @Nullable FileDisk disk;

@@ -79,7 +79,10 @@ final class WarmUpGroup implements AutoCloseable {
    * The next attempt finds those classes loaded.
    */
   static void warmUp(
-      MemberConfig template, Supplier<Application> applications, Supplier<ByteBuffer> payloads, int membersPerCore)
+      MemberConfig template,
+      Supplier<Application> applications,
+      Supplier<ByteBuffer> payloads,
+      int membersPerCore)
       throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try (var group = new WarmUpGroup(template, applications, payloads)) {
@@ -107,8 +110,8 @@ final class WarmUpGroup implements AutoCloseable {
   }
 
   /**
-   * Nearly every member of a crowded machine stays a follower, so this takes half of the CPU
-   * time. See journal/decisions/dense-machines.md.
+   * Nearly every member of a crowded machine stays a follower, so this takes half of the CPU time.
+   * See journal/decisions/dense-machines.md.
    */
   private void runSingleNode() throws IOException, InterruptedException {
     startMember(HOSTS.getFirst());

@@ -15,8 +15,7 @@ final class PayloadHasher {
    * {@link CRC32C#update(ByteBuffer)} takes a third longer than its intrinsic, which is accessible
    * with a scenario's JVM options. See journal/decisions/harness-cost.md.
    */
-  private static final boolean CAN_CALL_INTRINSIC =
-      isOpen(CRC32C.class) && isOpen(Buffer.class);
+  private static final boolean CAN_CALL_INTRINSIC = isOpen(CRC32C.class) && isOpen(Buffer.class);
 
   private final CRC32C checksum = new CRC32C();
   private final byte[] scratch = new byte[4096];
