@@ -45,6 +45,11 @@ final class WarmUpGroup implements AutoCloseable {
   /** Likewise for what runs for each slot, which a successor would otherwise interpret. */
   private static final int SMALL_ROUND_COUNT = 50;
 
+  /** Round n has n times these messages from each member, which makes 218,000 in all. */
+  private static final int SINGLE_NODE_MESSAGES_PER_ROUND = 140;
+
+  private static final int SINGLE_NODE_ROUND_COUNT = 40;
+
   /** Every process of a host may warm up at the same time, with two logs each. */
   private static final long LOG_BYTES = 24 << 20;
 
@@ -74,11 +79,14 @@ final class WarmUpGroup implements AutoCloseable {
    * The next attempt finds those classes loaded.
    */
   static void warmUp(
-      MemberConfig template, Supplier<Application> applications, Supplier<ByteBuffer> payloads)
+      MemberConfig template,
+      Supplier<Application> applications,
+      Supplier<ByteBuffer> payloads,
+      int membersPerCore)
       throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try (var group = new WarmUpGroup(template, applications, payloads)) {
-        group.run();
+        group.run(membersPerCore);
         break;
       } catch (IllegalStateException e) {
         if (attempt == MAX_ATTEMPTS) {
@@ -90,10 +98,32 @@ final class WarmUpGroup implements AutoCloseable {
     awaitCompiler();
   }
 
-  private void run() throws IOException, InterruptedException {
+  private void run(int membersPerCore) throws IOException, InterruptedException {
     if (isSecure()) {
       Baton.createCredentials(directory, name);
     }
+    if (membersPerCore > 1) {
+      runSingleNode();
+    } else {
+      runSeveralNodes();
+    }
+  }
+
+  /**
+   * Nearly every member of a crowded machine stays a follower, so this takes half of the CPU time.
+   * See journal/decisions/dense-machines.md.
+   */
+  private void runSingleNode() throws IOException, InterruptedException {
+    startMember(HOSTS.getFirst());
+    startMember(HOSTS.getFirst());
+    await(startSwap(WarmUpJar.createSwapRequest()));
+    await(startSwap(createSwapRequest(0)));
+    for (int round = 0; round < SINGLE_NODE_ROUND_COUNT; round++) {
+      sendRound(round * SINGLE_NODE_MESSAGES_PER_ROUND);
+    }
+  }
+
+  private void runSeveralNodes() throws IOException, InterruptedException {
     for (String host : HOSTS) {
       startMember(host);
     }
@@ -188,16 +218,21 @@ final class WarmUpGroup implements AutoCloseable {
 
   private void sendRounds() throws InterruptedException {
     for (int round = -SMALL_ROUND_COUNT; round <= BULK_ROUND_COUNT; round++) {
-      List<Future<SendResult>> results = new ArrayList<>();
-      for (Member member : members) {
-        for (int count = 8 * round * Math.abs(round); count > 0; count--) {
-          member.offer(payloads.get());
-        }
-        results.add(member.multicast(payloads.get()));
+      sendRound(8 * round * Math.abs(round));
+    }
+  }
+
+  /** Each member sends {@code offerCount} messages, and one more that it waits for. */
+  private void sendRound(int offerCount) throws InterruptedException {
+    List<Future<SendResult>> results = new ArrayList<>();
+    for (Member member : members) {
+      for (int count = offerCount; count > 0; count--) {
+        member.offer(payloads.get());
       }
-      for (Future<SendResult> result : results) {
-        await(result);
-      }
+      results.add(member.multicast(payloads.get()));
+    }
+    for (Future<SendResult> result : results) {
+      await(result);
     }
   }
 
