@@ -7,14 +7,13 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import org.baton.core.platform.Network;
 import java.util.function.Consumer;
+import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A full log only makes senders wait. A smaller log stands for the pins of stopped processes. */

@@ -154,7 +154,9 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
 
   @Override
   public void onState(GroupState state, Roster roster) {
-    if (!hasEntered && state.durability().isEmpty() && state.membership().findNode(local.self().id()).isPresent()) {
+    if (!hasEntered
+        && state.durability().isEmpty()
+        && state.membership().findNode(local.self().id()).isPresent()) {
       keeperBackfill.recordNodeCreation();
     }
     hasEntered = true;

@@ -46,7 +46,9 @@ final class OrderingLimit {
     return minLimit - log.getTotalBytes(log.getLastIndex());
   }
 
-  /** Removes the runs of the next slot from {@code queue}. Only a single block may exceed a limit. */
+  /**
+   * Removes the runs of the next slot from {@code queue}. Only a single block may exceed a limit.
+   */
   RunSequence takeRuns(Deque<EndorsedRuns> queue, SlotLog log) {
     long availableBytes = getAvailableBytes(log);
     long allowedBytes = 0;

@@ -129,15 +129,17 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   }
 
   /**
-   * After a skip, the blocks that are queued for this node arrive anyway, and its members fetch them
-   * again. So it continues while it has half of the group's speed, unless the group waits for it.
+   * After a skip, the blocks that are queued for this node arrive anyway, and its members fetch
+   * them again. So it continues while it has half of the group's speed, unless the group waits for
+   * it.
    */
   private boolean isBacklogWorthExecuting() {
     long nowNanos = clock.getNanos();
     long elapsedNanos = nowNanos - currentNanos;
     long lagNanos = elapsedNanos - lateCheckpointCount * TIMING.getHeartbeatIntervalNanos();
     return lagNanos < Math.min(TIMING.toleratedPauseNanos() + elapsedNanos / 2, MAX_LAG_NANOS)
-        && nowNanos - modules.log().getProgress().lastProgressNanos() < TIMING.getStallTimeoutNanos()
+        && nowNanos - modules.log().getProgress().lastProgressNanos()
+            < TIMING.getStallTimeoutNanos()
         && modules.store().getStatistics().retainedBytes() < maxBacklogBytes;
   }
 
@@ -191,7 +193,8 @@ public final class SkipModule implements ProtocolModule, Group.Events {
    */
   private boolean isReleasable(long slotIndex) {
     long slotCount = modules.delivery().getExecutedSlot() - getStableSnapshot().getSlotIndex();
-    return slotCount * SLOT_BYTES > getMaxUnstableBytes() || slotIndex <= modules.log().getStableSlot()
+    return slotCount * SLOT_BYTES > getMaxUnstableBytes()
+        || slotIndex <= modules.log().getStableSlot()
         || (slotIndex <= modules.durability().getDurablePoint().position().slotIndex()
             && countBytesAfter(getStableSnapshot()) > getMaxUnstableBytes());
   }

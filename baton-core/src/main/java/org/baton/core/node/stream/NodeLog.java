@@ -503,7 +503,9 @@ public final class NodeLog implements BlockLog {
             : unloggedBlocks.add(block.getId()));
   }
 
-  /** The log is freed from its start, so a block that cannot be copied retains all later records. */
+  /**
+   * The log is freed from its start, so a block that cannot be copied retains all later records.
+   */
   private void setLargestBlockBytes(long byteCount) {
     largestBlockBytes = byteCount;
     writer.setCopyBytes(byteCount);
@@ -513,7 +515,8 @@ public final class NodeLog implements BlockLog {
     return tryAppendBlock(block, type, Reserve.NONE, body);
   }
 
-  private boolean tryAppendBlock(Block block, int type, Reserve reserve, Consumer<ByteBuffer> body) {
+  private boolean tryAppendBlock(
+      Block block, int type, Reserve reserve, Consumer<ByteBuffer> body) {
     long position = writer.tryAppend(type, block.getSharedByteCount(), reserve, body);
     if (position != NodeMemory.NO_POSITION) {
       blockPositions.putLast(block.getId(), position);
