@@ -89,6 +89,12 @@ class LocalGroup(ExitStack):
         ]
         return int(json.loads(subprocess.check_output([*self._command, *arguments]))["last_index"])
 
+    def read_archive(self, name: str) -> list[dict[str, object]]:
+        """Return the durable messages in the data directory of a daemon."""
+        arguments = ["archive", "read", "--json", str(self._directory / name)]
+        output = subprocess.check_output([*self._command, *arguments])
+        return [json.loads(line) for line in output.splitlines()]
+
     def signal_daemon(self, name: str, signal_number: signal.Signals) -> None:
         self._daemons[name].send_signal(signal_number)
 

@@ -79,6 +79,13 @@ class NamedSenderTest(unittest.TestCase):
         self.assertEqual((message.index, message.sender_name, message.number), (2, "", 0))
         self.assertEqual((message.sender_id, message.sequence), unnamed_id)
 
+        path = self.group.start_subscriber_daemon("s", older.peer.address)
+        subscriber = self.enterContext(baton.Subscriber(path, GROUP, name="audit", start="oldest"))
+        replayed = [receive_until(subscriber, baton.Message) for _ in range(2)]
+        self.assertEqual([it[-2:] for it in replayed], [("gateway", 5), ("", 0)])
+        archived = self.group.read_archive("a")[0]
+        self.assertEqual((archived["sender_name"], archived["number"]), ("gateway", 5))
+
         with self.assertRaisesRegex(ValueError, "number is 0"):
             newer.send_named("gateway", 0, b"")
         for name, cause in ("", "0 bytes"), ("x" * 65, "65 bytes"), ("a\tb", "U.0009"):
