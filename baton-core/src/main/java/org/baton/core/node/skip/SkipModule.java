@@ -306,7 +306,10 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   private final class LocalNode implements SnapshotTransfer.LocalNode {
     @Override
     public long getOfferedSlot() {
-      long slotIndex = isVoter && !snapshots.isEmpty() ? getStableSnapshot().getSlotIndex() : 0;
+      if (!isVoter || snapshots.isEmpty()) {
+        return 0;
+      }
+      long slotIndex = getStableSnapshot().getSlotIndex();
       long durableSlot = modules.durability().getDurablePoint().position().slotIndex();
       return slotIndex <= Math.max(durableSlot, modules.log().getStableSlot()) ? slotIndex : 0;
     }
