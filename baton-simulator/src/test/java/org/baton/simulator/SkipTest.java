@@ -180,6 +180,44 @@ class SkipTest {
   /**
    * Afterwards, every member must catch up without an eviction, and some node must have skipped.
    */
+  @Test
+  void hostFetchesItsGapOnce() {
+    runScript(
+        createSettings(5, 4, true),
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(3));
+          long transferredBytes = cluster.sumCounter("transfer_bytes_sent");
+          long writtenBytes = cluster.sumCounter("block_bytes_written");
+          dropBlocks(cluster, selectLaggard(cluster));
+          cluster.runFor(Duration.ofSeconds(4));
+          restoreNetwork(cluster);
+
+          cluster.runFor(Duration.ofSeconds(1));
+
+          assertThat(cluster.sumCounter("history_messages_fetched")).isGreaterThan(4 * 400);
+          assertThat(cluster.sumCounter("transfer_bytes_sent") - transferredBytes)
+              .isLessThan(2 * (cluster.sumCounter("block_bytes_written") - writtenBytes));
+        });
+  }
+
+  /** The delay of the node's blocks grows by a quarter of the time, and they all arrive. */
+  @Test
+  void nodeThatExecutesMostOfTheTrafficSkipsOnlyOnceItLagsBySeconds() {
+    runScript(
+        createSettings(5, 1, true),
+        cluster -> {
+          int laggardIndex = selectLaggard(cluster).getIndex();
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          for (int delayMillis = 0; cluster.sumCounter("node_skips") == 0; delayMillis += 10) {
+            network.setBulkDelay(laggardIndex, Duration.ofMillis(delayMillis).toNanos());
+            cluster.runFor(Duration.ofMillis(40));
+            assertThat(delayMillis)
+                .isBetween(cluster.sumCounter("node_skips") == 0 ? 0 : 3000, 6000);
+          }
+          network.setBulkDelay(laggardIndex, 0);
+        });
+  }
+
   private static void runScript(ClusterSettings settings, Consumer<Cluster> script) {
     var outcome =
         Scripts.assertPasses(
