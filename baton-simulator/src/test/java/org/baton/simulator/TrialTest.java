@@ -67,6 +67,31 @@ final class TrialTest {
         });
   }
 
+  @Test
+  void trialDoesNotWaitForAMinorityThatLags() {
+    Scripts.assertPasses(
+        7,
+        cluster -> {
+          for (SimulatedMember lagging : Scripts.listOrdinary(cluster).subList(0, 2)) {
+            cluster.getFaults().delay(lagging, Duration.ofMillis(600), Duration.ofSeconds(10));
+          }
+          cluster.runFor(Duration.ofSeconds(4));
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          CompletableFuture<SwapRecord> swap =
+              leader.swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(HOST_SHARED)));
+          Scripts.awaitCondition(
+              cluster,
+              () -> leader.getStatus().counters().get("swap_phase") == 2,
+              Duration.ofSeconds(1));
+
+          // Less than the grace period of a member that has not reported a lag.
+          Scripts.awaitCondition(cluster, swap::isDone, Duration.ofMillis(400));
+
+          assertCompleted(swap.resultNow());
+          assertThat(cluster.listActive()).hasSize(7);
+        });
+  }
+
   private static void completeSwaps(Cluster cluster, int swapCount) {
     for (int swapIndex = 0; swapIndex < swapCount; swapIndex++) {
       assertCompleted(Scripts.swap(cluster, HOST_SHARED));

@@ -1,11 +1,9 @@
 package org.baton.core.node.swap;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.baton.api.Peer;
-import org.baton.core.service.Group;
-import org.baton.core.service.Status;
+import org.baton.core.service.Flow;
 import org.baton.core.service.Statuses;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.Durability;
@@ -22,17 +20,20 @@ final class ApprovalWaiver {
   /** Counts from the majority's approval. Both phases together leave a member 1 s to refuse. */
   private static final long GRACE_PERIOD_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
+  /** The trial does not wait for nodes that execute the log this much later. */
+  private static final long MAX_AWAITED_LAG_NANOS = TimingConfig.DEFAULT.getStallTimeoutNanos();
+
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final Group group;
+  private final Flow flow;
   private final Statuses statuses;
   private long deadlineNanos = NEVER;
-  private long phaseSlot;
+
   private long trialId;
   private boolean hasSlowMember;
 
   ApprovalWaiver(ModuleContext context) {
-    this.group = context.require(Group.SERVICE);
+    this.flow = context.require(Flow.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
   }
 
@@ -52,18 +53,16 @@ final class ApprovalWaiver {
       deadlineNanos = NEVER;
     }
     boolean isMinority = 2 * missing.size() < membership.voters().size();
-    if (deadlineNanos == NEVER) {
-      phaseSlot = group.getExecutedSlot();
-    }
+
     deadlineNanos = isMinority ? Math.min(deadlineNanos, nowNanos + GRACE_PERIOD_NANOS) : NEVER;
+    if (isMinority && swap.isInTrial() && missing.stream().allMatch(this::hasReportedLag)) {
+      return DurableView.collectIds(missing);
+    }
     if (nowNanos < deadlineNanos || awaitsArchives(swap, state)) {
       return Set.of();
     }
     // If nobody is slow, a minority that does not pass the trial shows a fault of the module.
-    hasSlowMember |=
-        !swap.isInTrial()
-            || !routingRoster.getDemotedMembers().isEmpty()
-            || hasLaggingNode(routingRoster);
+    hasSlowMember |= !swap.isInTrial() || !routingRoster.getDemotedMembers().isEmpty();
     Set<Long> missingIds = DurableView.collectIds(missing);
     boolean hasEveryNodePassed =
         membership.nodes().stream()
@@ -72,12 +71,15 @@ final class ApprovalWaiver {
     return hasSlowMember || hasEveryNodePassed ? missingIds : Set.of();
   }
 
-  /** In an overload, most nodes that lag are neither leaves nor demoted. */
-  private boolean hasLaggingNode(Roster roster) {
-    Map<Peer, Status> freshStatuses = statuses.getFreshStatuses();
-    return roster.getVoters().stream()
-        .map(freshStatuses::get)
-        .anyMatch(status -> status == null || status.executedSlot() < phaseSlot);
+  /** A member that is only paused has not reported a lag, and keeps its grace period. */
+  private boolean hasReportedLag(Peer voter) {
+    return statuses
+        .findLastReport(voter.id())
+        .filter(
+            it ->
+                flow.getLag(it.nodeStatus().executedSlot(), it.receivedNanos()).nanos()
+                    > MAX_AWAITED_LAG_NANOS)
+        .isPresent();
   }
 
   /** After the commit, delivery would wait until a majority of the archives has the jars. */
