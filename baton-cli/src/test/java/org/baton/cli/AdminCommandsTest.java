@@ -52,6 +52,45 @@ class AdminCommandsTest extends AdminTestBase {
   }
 
   @Test
+  void dryRunPrintsBothModulesAndTheHistoryKeepsTheFigures() {
+    String output =
+        run(
+                "swap",
+                "raft",
+                "grid",
+                "swim",
+                "--dry-run",
+                "--shadow=1500ms",
+                "--declared-latency=40ms")
+            .assertExitCode(0)
+            .output();
+
+    assertThat(output)
+        .containsPattern("total order, \\d+\\.\\d+ s +CURRENT +CANDIDATE\nmodule +sequencer +raft")
+        .containsPattern("delay p99, ms +[\\d.]+ +[\\d.]+\ndeclared latency, ms +40.00")
+        .containsPattern("frames/s +0 +[1-9]")
+        .containsPattern("upload of .+, MB/s")
+        .containsPattern("false suspicions +\\d+ +\\d+");
+    SwapRecord dryRun = members.getFirst().getStatus().swaps().getFirst();
+    assertThat(dryRun.comparisons()).hasSize(3);
+    assertThat(run("history").output()).containsPattern("p99 [\\d.]+ -> [\\d.]+ ms");
+    assertThat(run("history", dryRun.id()).assertExitCode(0).output())
+        .endsWith(output.substring(output.indexOf('\n')));
+    assertBadInput("no request with the id unknown", "history", "unknown");
+    assertBadInput("shadow of 660000 ms is outside the range", "swap", "raft", "--shadow=11m");
+  }
+
+  @Test
+  void stackShowsTheDelegatesModulesWhenItAsksAFollower() throws Exception {
+    startMember("delegate", builder -> builder.host("shared"));
+    Member follower = startMember("follower", builder -> builder.host("shared"));
+    members.remove(follower);
+    members.addFirst(follower);
+
+    assertThat(run("stack").assertExitCode(0).output()).containsPattern("sequencer +active");
+  }
+
+  @Test
   void reportsFailIfTheirOutputIsLost() {
     for (String command : List.of("status", "history", "stack")) {
       // Every write to an unconnected pipe fails.

@@ -3,6 +3,7 @@ package org.baton.cli.operator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.baton.api.Peer;
 import org.baton.core.stack.ModuleBindings;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.MemberReport;
@@ -13,7 +14,7 @@ import picocli.CommandLine.ExitCode;
 @Command(
     name = "stack",
     description =
-        "Show one member's modules, and the services that each provides, intercepts and requires.",
+        "Show one host's modules, and the services that each provides, intercepts and requires.",
     exitCodeList = {
       "0:Success.",
       "1:The member has no majority, so its modules may be out of date.",
@@ -23,7 +24,8 @@ import picocli.CommandLine.ExitCode;
 public final class StackCommand extends AdminCommand {
   @Override
   int run(AdminClient client, MemberReport report) throws IOException {
-    List<ModuleBindings> modules = report.diagnostics().modules();
+    MemberReport delegateReport = findDelegateReport(client, report);
+    List<ModuleBindings> modules = delegateReport.diagnostics().modules();
     List<List<?>> rows = new ArrayList<>();
     rows.add(List.of("ID", "MODULE", "STATE", "PROVIDES", "INTERCEPTS", "REQUIRES"));
     for (ModuleBindings module : modules) {
@@ -37,10 +39,38 @@ public final class StackCommand extends AdminCommand {
               Console.formatList(module.requiredServices())));
     }
     console.printReport(modules, Console.formatTable(rows));
-    if (modules.stream().allMatch(module -> module.state() == ModuleBindings.State.FIXED)) {
-      console.printProgress(
-          "no swappable module runs here; a host runs them on one member, so ask its others");
+    if (!hasSwappableModules(delegateReport)) {
+      console.printProgress("no member of this host that answers runs a swappable module");
+    } else if (!delegateReport.member().equals(report.member())) {
+      console.printProgress("these run on " + delegateReport.member() + ", the host's delegate");
     }
     return checkMajority(report, "its modules may be out of date") ? ExitCode.OK : EXIT_FAILED;
+  }
+
+  /**
+   * Asks the members of the same host, oldest first. Returns {@code report} if none runs a node.
+   */
+  private MemberReport findDelegateReport(AdminClient client, MemberReport report) {
+    if (hasSwappableModules(report)) {
+      return report;
+    }
+    for (Peer member : report.status().view().members()) {
+      if (member.host().equals(report.member().host()) && !member.equals(report.member())) {
+        try {
+          MemberReport other = client.getStatus(member);
+          if (hasSwappableModules(other)) {
+            return other;
+          }
+        } catch (IOException e) {
+          console.printProgress(member + " does not answer: " + e.getMessage());
+        }
+      }
+    }
+    return report;
+  }
+
+  private static boolean hasSwappableModules(MemberReport report) {
+    return report.diagnostics().modules().stream()
+        .anyMatch(module -> module.state() != ModuleBindings.State.FIXED);
   }
 }

@@ -173,6 +173,13 @@ public final class AdminClient {
         .orElseThrow(() -> new UnavailableException(failures));
   }
 
+  /** Returns the report of exactly this member. */
+  public MemberReport getStatus(Peer member) throws IOException {
+    try (AdminConnection connection = sendRequest(member.address(), new AdminMessage.GetStatus())) {
+      return awaitReply(connection, AdminMessage.Status.class, REPLY_TIMEOUT).report();
+    }
+  }
+
   /** Returns the modules on the class path of a member. */
   public List<ModuleDescription> listModules() throws UnavailableException {
     Map<String, String> failures = new LinkedHashMap<>();
