@@ -13,7 +13,8 @@ their measurements, which would otherwise outlast the cut. Probing all pairs was
 large group. Our first version restarted the 2 s whenever no check had passed yet. A module that drops blocks then stayed,
 because it gets each leader demoted within about that time. The cost: a faulty multicast module stays while such a link is cut, and repair carries its traffic.
 The group cannot tell that case from a correct module beside the cut link, since both send by repair, and undoing a correct swap is the worse error.
-The manual had promised that rollback, so it is open as O4: `multicastModuleThatDropsBlocksIsRolledBackBesideACutLink` is an expected failure.
+The manual had promised that rollback, so it is open as O4. In the first 60 s the [probation](../../decisions/module-comparison.md) now rolls such a module back,
+because its blocks are late in most lanes. `multicastModuleThatDropsBlocksAfterItsProbationIsRolledBackBesideACutLink` is the expected failure.
 
 ## A faulty order module stayed beside a distant voter
 

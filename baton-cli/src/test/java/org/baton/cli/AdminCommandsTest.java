@@ -52,7 +52,8 @@ class AdminCommandsTest extends AdminTestBase {
   }
 
   @Test
-  void dryRunPrintsBothModulesAndTheHistoryKeepsTheFigures() {
+  void dryRunPrintsBothModulesAndTheHistoryKeepsTheFigures() throws Exception {
+    startMember("d", builder -> builder.host("second"));
     String output =
         run(
                 "swap",

@@ -82,6 +82,18 @@ class AuthorizationTest {
   }
 
   @Test
+  void signatureCoversTheShadowAndTheDeclaredLatency() throws Refused {
+    Duration duration = Duration.ofMillis(100);
+    SwapRequest signed = SwapSigner.sign(operator, GROUP, createRequest().withShadow(duration));
+
+    assertThat(loader.authorize(signed)).isPresent();
+    assertThat(verifyAndLoad(jar, List.of(signed)).describe().name()).isEqualTo("sample");
+    assertRequestRefused(signed.withShadow(Duration.ZERO), "altered after signing");
+    assertRequestRefused(signed.withDeclaredLatency(duration), "altered after signing");
+    assertRequestRefused(signAs(operator).withDeclaredLatency(duration), "altered after signing");
+  }
+
+  @Test
   void signingKeepsTheJarAndItsHash() {
     SwapRequest signed = signAs(operator);
 

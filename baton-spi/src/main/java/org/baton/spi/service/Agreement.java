@@ -49,7 +49,8 @@ public interface Agreement {
 
     /**
      * Extends this instance's ordering deadline by a delay that its algorithm adds on purpose, of
-     * at most {@link #MAX_DECLARED_LATENCY_NANOS}.
+     * at most {@link #MAX_DECLARED_LATENCY_NANOS}. A swap does not count that delay as a
+     * regression.
      */
     void onLatencyDeclared(long latencyNanos);
 
