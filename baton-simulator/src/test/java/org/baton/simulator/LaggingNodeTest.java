@@ -10,7 +10,6 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.SimulatedNetwork;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -109,11 +108,6 @@ class LaggingNodeTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "H80: the majority waits for a laggard that has skipped, and whose keepers are gone",
-      failure =
-          "\\[violations with seed 1\\] Expecting empty but was: \\[(crash_removal_within_5_s: [^,]*"
-              + " installed a view without it: ([\\d.]+ s|never)(, )?)+\\]")
   void minorityOfAMemoryOnlyGroupMayCrashRightAfterTheEvictionOfASource() {
     crashMinorityAfterEvictionOfSource(false, 2);
   }
