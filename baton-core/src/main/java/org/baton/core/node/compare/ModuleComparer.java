@@ -29,6 +29,7 @@ import org.baton.core.node.compare.ComparisonMessage.Usage;
 import org.baton.core.node.compare.RegressionJudge.Sample;
 import org.baton.core.node.order.OrderObserver;
 import org.baton.core.platform.Platform;
+import org.baton.core.service.Flow;
 import org.baton.core.service.RepeatedCommand;
 import org.baton.core.service.Replacement;
 import org.baton.core.stack.ServiceStack;
@@ -75,6 +76,7 @@ public final class ModuleComparer {
   private final Platform platform;
   private final Duration timerSlack;
   private final Replacement replacement;
+  private final Flow flow;
   private final BulkChannel<ComparisonMessage> channel;
   private final RepeatedCommand rollback;
   private final Timer timer;
@@ -99,6 +101,7 @@ public final class ModuleComparer {
     this.platform = local.platform();
     this.timerSlack = local.config().batchInterval();
     this.replacement = context.require(Replacement.SERVICE);
+    this.flow = context.require(Flow.SERVICE);
     this.channel =
         new BulkChannel<>(
             context,
@@ -292,7 +295,7 @@ public final class ModuleComparer {
       updateJudge(kind, trialJudges.get(kind), trialDeclaredNanos, nodes, nowNanos);
       RegressionJudge judge = findProbationJudge(kind, nowNanos);
       if (judge != null && replacement.isDelayedByAnotherModule(kind)) {
-        settledNanos = nowNanos + SETTLING_NANOS;
+        judge.excuseSamplesBefore(nowNanos + SETTLING_NANOS);
       }
       updateJudge(kind, judge, liveDeclaredNanos, nodes, nowNanos);
       if (judge != null && judge.findRegression() != null) {
@@ -315,12 +318,16 @@ public final class ModuleComparer {
       return;
     }
     judge.declareLatency(kind == ModuleKind.TOTAL_ORDER ? declaredOrderNanos : 0);
+    judge.excuseSamplesBefore(settledNanos);
+    if (kind == ModuleKind.RELIABLE_MULTICAST && flow.isThrottled()) {
+      // Blocks then queue at their writers, where no probe sees them.
+      judge.excuseSamplesBefore(nowNanos + SETTLING_NANOS);
+    }
     if (judge.isWindowComplete(nowNanos)) {
       boolean isFullyProbed =
           requireNonNull(roster).getVoters().stream()
               .allMatch(node -> probedNodes.contains(node) || !judge.mayDependOn(node.id()));
-      judge.closeWindow(
-          history.listStalls(judge::mayDependOn, nowNanos), isFullyProbed, settledNanos, nowNanos);
+      judge.closeWindow(history.listStalls(judge::mayDependOn, nowNanos), isFullyProbed, nowNanos);
     }
   }
 

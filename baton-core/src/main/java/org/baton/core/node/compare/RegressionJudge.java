@@ -83,6 +83,7 @@ final class RegressionJudge {
   private final Set<Long> absentNodeIds = new HashSet<>();
   private boolean lackedInstance;
   private long declaredLatencyNanos;
+  private long settledNanos;
   private Period total;
   private Period window;
   private long windowNanos;
@@ -108,6 +109,7 @@ final class RegressionJudge {
     this.candidateName = candidate.name();
     this.trialBaseline = trialBaseline;
     this.timerSlackNanos = timerSlack.toNanos();
+    this.settledNanos = nowNanos;
     this.total = new Period(nowNanos);
     this.window = new Period(nowNanos);
     this.windowNanos = trialBaseline == null ? FIRST_WINDOW_NANOS : MAX_WINDOW_NANOS;
@@ -116,6 +118,11 @@ final class RegressionJudge {
   /** The highest declaration counts. */
   void declareLatency(long latencyNanos) {
     declaredLatencyNanos = Math.max(declaredLatencyNanos, latencyNanos);
+  }
+
+  /** A sample that starts before {@code timeNanos} may be late for a cause that no probe shows. */
+  void excuseSamplesBefore(long timeNanos) {
+    settledNanos = Math.max(settledNanos, timeNanos);
   }
 
   void addSample(boolean isCandidate, Sample sample) {
@@ -170,10 +177,8 @@ final class RegressionJudge {
    * Judges the window, and starts the next.
    *
    * @param isFullyProbed each round has reached every node on which the candidate may depend
-   * @param settledNanos a sample that starts earlier has waited for new instances or new roles
    */
-  void closeWindow(
-      ProbeHistory.Stalls stalls, boolean isFullyProbed, long settledNanos, long nowNanos) {
+  void closeWindow(ProbeHistory.Stalls stalls, boolean isFullyProbed, long nowNanos) {
     Figures baseline = getBaseline(window);
     // Handlers that occupy the thread delay the other module and the probes too.
     boolean occupiesThread = window.candidate().occupiesThread(nowNanos - window.startNanos());
