@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.HdrHistogram.Histogram;
 import org.baton.api.Application;
+import org.baton.api.Checkpoint;
 import org.baton.api.Member;
 import org.baton.api.Message;
 import org.baton.api.MessageId;
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * All methods are thread-safe, and neither a send nor a delivery allocates.
  */
 public final class HistoryRecorder {
+  /** The member indexes from this one on are those of subscribers and other readers. */
+  public static final int FIRST_READER_INDEX = 10_000;
+
   private final LongSupplier clock;
   private final RecordStream events;
   private final SendRecorder sends;
@@ -86,6 +90,32 @@ public final class HistoryRecorder {
   /** Returns callbacks that record, and then call {@code application}. */
   public Application wrap(Application application) {
     return new RecordingApplication(application);
+  }
+
+  /**
+   * Returns the callbacks of a subscriber that starts with the first message, for {@code
+   * Checker.checkReaders}. It lacks the earlier events, so only its messages can be compared.
+   */
+  public Application recordSubscriber() {
+    recordEvent(new HistoryEvent.Restored(clock.getAsLong(), 0, 0, 1, HistoryEvent.NOT_RECORDED));
+    deliveries.assignChunks(Integer.MAX_VALUE, 0);
+    Application recording = wrap(_ -> {});
+    return new Application() {
+      @Override
+      public void onMessage(Message message) {
+        deliveries.recordDelivery(message);
+      }
+
+      @Override
+      public void onRestart(Restart restart) {
+        recording.onRestart(restart);
+      }
+
+      @Override
+      public void onTerminated(Termination termination) {
+        recording.onTerminated(termination);
+      }
+    };
   }
 
   /** Sets the member that was started with the result of {@link #wrap}. */
@@ -273,6 +303,11 @@ public final class HistoryRecorder {
               restart.recoveredIndex(),
               restart.forced()));
       application.onRestart(restart);
+    }
+
+    @Override
+    public Optional<Checkpoint> findCheckpoint() {
+      return application.findCheckpoint();
     }
 
     @Override

@@ -30,7 +30,11 @@ public record Limits(
     MAX_DELIVERY_GAP_MS,
     MIN_GOODPUT_FRACTION,
     QUIET_SENDER_P99_MS,
-    FAULT_P99_LATENCY_MS
+    FAULT_P99_LATENCY_MS,
+    SUBSCRIBER_P99_MS,
+    SUBSCRIBER_ADDED_P99_PERCENT,
+    MIN_SUBSCRIBER_CATCH_UP_FACTOR,
+    MIN_RESUMED_CHECKPOINT_COUNT
   }
 
   /** Bounds on each member's growth between two counts of completed swaps. */
@@ -45,8 +49,10 @@ public record Limits(
     MAX_FILE_DESCRIPTOR_COUNT
   }
 
-  /** Returns whether a limit compares the run with a same-seed run without swaps. */
+  /**
+   * Returns whether a limit compares the run with a same-seed run without swaps and subscribers.
+   */
   public boolean needsControlRun() {
-    return values.keySet().stream().anyMatch(name -> name.name().startsWith("SWAP_ADDED_"));
+    return values.keySet().stream().anyMatch(name -> name.name().contains("_ADDED_"));
   }
 }

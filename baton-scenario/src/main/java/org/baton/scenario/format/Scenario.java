@@ -30,6 +30,7 @@ public record Scenario(
     Payload payload,
     Network network,
     ApplicationSettings application,
+    Subscribers subscribers,
     List<Event> events,
     Limits limits) {
 
@@ -94,8 +95,21 @@ public record Scenario(
     }
   }
 
+  /** With {@code checkpointTime}, each member saves its state then, and offers it at a restart. */
   public record ApplicationSettings(
-      long stateBytes, int senderThreadCount, double sendFromCallbackFraction) {}
+      long stateBytes,
+      int senderThreadCount,
+      double sendFromCallbackFraction,
+      Optional<Duration> checkpointTime) {}
+
+  /** The first of them is stopped from {@code stopAt} for {@code stopDuration}, which may be 0. */
+  public record Subscribers(int count, Duration stopAt, Duration stopDuration) {
+    public static final Subscribers NONE = new Subscribers(0, Duration.ZERO, Duration.ZERO);
+
+    public Duration getResumeTime() {
+      return stopAt.plus(stopDuration);
+    }
+  }
 
   /** Applies the command line's overrides. */
   public Scenario withOverrides(long newSeed, double rateFactor, OptionalInt newArchiveMembers) {
@@ -125,6 +139,7 @@ public record Scenario(
         payload,
         network,
         application,
+        subscribers,
         events,
         limits);
   }

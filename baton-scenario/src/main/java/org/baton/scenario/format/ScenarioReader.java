@@ -21,6 +21,7 @@ import org.baton.scenario.format.Scenario.Payload;
 import org.baton.scenario.format.Scenario.RateSegment;
 import org.baton.scenario.format.Scenario.Senders;
 import org.baton.scenario.format.Scenario.Size;
+import org.baton.scenario.format.Scenario.Subscribers;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.json.JsonReadFeature;
@@ -78,7 +79,7 @@ public final class ScenarioReader {
   private static Scenario readScenario(JsonValue root) {
     root.allowFields(
         "name peak_load members duration_s seed members_per_host modules tls archive_members rate"
-            + " zones arrivals senders size payload network application events expect");
+            + " zones arrivals senders size payload network application subscribers events expect");
     int members = root.get("members").asInt(1, MAX_MEMBERS);
     root.get("duration_s").asPositive();
     Duration duration = root.get("duration_s").asSeconds();
@@ -101,7 +102,8 @@ public final class ScenarioReader {
             .orElse(Network.IDEAL),
         root.find("application")
             .map(ScenarioReader::readApplication)
-            .orElse(new ApplicationSettings(0, 1, 0)),
+            .orElse(new ApplicationSettings(0, 1, 0, Optional.empty())),
+        root.find("subscribers").map(it -> readSubscribers(it, root)).orElse(Subscribers.NONE),
         EventReader.readEvents(
             root.find("events").map(JsonValue::asList).orElse(List.of()), members, duration),
         root.find("expect")
@@ -222,11 +224,29 @@ public final class ScenarioReader {
   }
 
   private static ApplicationSettings readApplication(JsonValue value) {
-    value.allowFields("state_bytes sender_thread_count send_from_callback_fraction");
+    value.allowFields(
+        "state_bytes sender_thread_count send_from_callback_fraction checkpoint_at_s");
     return new ApplicationSettings(
         value.find("state_bytes").map(v -> v.asLong(0, 1L << 40)).orElse(0L),
         value.find("sender_thread_count").map(v -> v.asInt(1, 1024)).orElse(1),
-        value.find("send_from_callback_fraction").map(JsonValue::asFraction).orElse(0.0));
+        value.find("send_from_callback_fraction").map(JsonValue::asFraction).orElse(0.0),
+        value.find("checkpoint_at_s").map(JsonValue::asSeconds));
+  }
+
+  private static Subscribers readSubscribers(JsonValue value, JsonValue root) {
+    value.allowFields("count stop_at_s stop_duration_s");
+    value.require(
+        root.find("archive_members").filter(it -> it.asInt(0, MAX_MEMBERS) == 0).isEmpty(),
+        "needs archive_members above 0");
+    var subscribers =
+        new Subscribers(
+            value.get("count").asInt(1, 100),
+            value.find("stop_at_s").map(JsonValue::asSeconds).orElse(Duration.ZERO),
+            value.find("stop_duration_s").map(JsonValue::asSeconds).orElse(Duration.ZERO));
+    value.require(
+        subscribers.getResumeTime().compareTo(root.get("duration_s").asSeconds()) < 0,
+        "must end its stop before duration_s");
+    return subscribers;
   }
 
   private static Limits readLimits(JsonValue value) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -17,9 +18,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
+import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
 import org.baton.api.Member;
@@ -55,6 +58,8 @@ public final class MemberMain {
   private final Load load;
   private final DeliveryThrottle throttle;
   private final ScenarioApplication application;
+  private final CheckpointFile checkpoint;
+  private final Optional<Duration> checkpointTime;
   private final UnknownSends unknownSends;
   private final Member member;
   private final AtomicInteger pendingSwapCount = new AtomicInteger();
@@ -72,13 +77,17 @@ public final class MemberMain {
     load = new Load(workload, settings, recorder);
     throttle = new DeliveryThrottle(workload);
     var state = new SeededState(scenario.seed(), scenario.application().stateBytes());
-    application = new ScenarioApplication(state, load, throttle, reports);
+    checkpoint = new CheckpointFile(Path.of(settings.dataDirectory() + ".checkpoint"));
+    checkpointTime = scenario.application().checkpointTime();
+    application = new ScenarioApplication(state, checkpoint, load, throttle, reports);
+    Application callbacks = recorder.wrap(application);
+    checkpoint.setApplication(callbacks);
     unknownSends = new UnknownSends(directory.getHistoryFile(index, settings.incarnation() - 1));
     MemberConfig config = configureMember(settings, scenario).seeds(seeds).build();
     member =
         seeds.isEmpty()
-            ? BatonRuntime.foundTemporaryGroup(config, recorder.wrap(application))
-            : Baton.join(config, recorder.wrap(application));
+            ? BatonRuntime.foundTemporaryGroup(config, callbacks)
+            : Baton.join(config, callbacks);
     recorder.attach(member);
     application.setSelf(member.getSelf(), () -> member.getStatus().archive().generation());
     if (!settings.httpBind().isEmpty()) {
@@ -182,6 +191,11 @@ public final class MemberMain {
           throw new IllegalStateException("the member has started");
       case Command.StartLoad(long timeNanos) -> {
         startNanos = timeNanos;
+        checkpointTime
+            .map(it -> timeNanos + it.toNanos() - System.nanoTime())
+            .filter(delayNanos -> delayNanos > 0)
+            .map(delayNanos -> CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS))
+            .ifPresent(it -> it.execute(checkpoint::requestSave));
         member.whenJoined().thenRun(() -> load.start(member, timeNanos));
       }
       case Command.ScaleRate(double factor) -> load.scaleRate(factor);

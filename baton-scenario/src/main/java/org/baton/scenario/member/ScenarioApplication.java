@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.baton.api.Application;
+import org.baton.api.Checkpoint;
 import org.baton.api.Message;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
@@ -28,17 +30,23 @@ final class ScenarioApplication implements Application {
   private final Load load;
   private final DeliveryThrottle throttle;
   private final SeededState state;
+  private final CheckpointFile checkpoint;
   private LongSupplier currentGeneration = () -> 1;
   private long generation = 1;
   private long rolesIndex = -1;
   private int rolesOrdinal;
 
   ScenarioApplication(
-      SeededState state, Load load, DeliveryThrottle throttle, Consumer<Report> reports) {
+      SeededState state,
+      CheckpointFile checkpoint,
+      Load load,
+      DeliveryThrottle throttle,
+      Consumer<Report> reports) {
     this.reports = reports;
     this.load = load;
     this.throttle = throttle;
     this.state = state;
+    this.checkpoint = checkpoint;
   }
 
   /**
@@ -59,6 +67,7 @@ final class ScenarioApplication implements Application {
     deliveredIndex.setRelease(message.index());
     throttle.acquirePermit();
     load.sendFromCallback();
+    checkpoint.onMessage(message);
   }
 
   @Override
@@ -98,6 +107,11 @@ final class ScenarioApplication implements Application {
     long index = getDeliveredIndex();
     reports.accept(new Report.SnapshotTaken());
     return output -> state.writeState(index, output);
+  }
+
+  @Override
+  public Optional<Checkpoint> findCheckpoint() {
+    return checkpoint.findCheckpoint();
   }
 
   @Override

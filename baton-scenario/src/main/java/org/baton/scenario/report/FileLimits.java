@@ -33,16 +33,16 @@ final class FileLimits {
   private final Run run;
   private final Timeline timeline;
   private final List<SwapImpact> swaps;
-  private final boolean hasControl;
+  private final Optional<Run> control;
 
-  FileLimits(Run run, List<SwapImpact> swaps, boolean hasControl) {
+  FileLimits(Run run, List<SwapImpact> swaps, Optional<Run> control) {
     this.run = run;
     this.timeline = run.getTimeline();
     this.swaps =
         swaps.stream()
             .filter(s -> run.getMeasuredSpan().contains(s.swap().getRequestNanos()))
             .toList();
-    this.hasControl = hasControl;
+    this.control = control;
   }
 
   LimitResult evaluate(Limits.Name name, double limit) {
@@ -89,6 +89,19 @@ final class FileLimits {
               new ProgressLimits(run).measureLongestGap(),
               "no member was unaffected after the first 10 s");
       case MIN_GOODPUT_FRACTION -> new ProgressLimits(run).checkGoodput(limit);
+      case SUBSCRIBER_P99_MS ->
+          compare(limit, new SubscriberLimits(run).measureP99(), "no subscriber ran throughout");
+      case SUBSCRIBER_ADDED_P99_PERCENT ->
+          LimitResult.compare(
+              limit, measureAddedP99Percent(), "no control run with fault-free deliveries");
+      case MIN_SUBSCRIBER_CATCH_UP_FACTOR -> new SubscriberLimits(run).checkCatchUp(limit);
+      case MIN_RESUMED_CHECKPOINT_COUNT -> {
+        double count =
+            run.getRecords().stream()
+                .mapToDouble(it -> it.metrics().getOrDefault("resumed_checkpoint_count", 0.0))
+                .sum();
+        yield new LimitResult(count >= limit, limit, count, "");
+      }
       case QUIET_SENDER_P99_MS ->
           compare(
               limit,
@@ -105,6 +118,22 @@ final class FileLimits {
   private static LimitResult compare(
       double limit, Stream<Measurement> values, String reasonIfAbsent) {
     return LimitResult.compare(limit, Measurement.findWorst(values), reasonIfAbsent);
+  }
+
+  private Optional<Measurement> measureAddedP99Percent() {
+    Optional<Measurement> without =
+        control.flatMap(it -> new FileLimits(it, List.of(), Optional.empty()).measureP99());
+    return without.flatMap(
+        base ->
+            measureP99()
+                .map(
+                    own ->
+                        new Measurement(
+                            100 * (own.value() / base.value() - 1),
+                            "%s ms against %s ms"
+                                .formatted(
+                                    HtmlReport.formatValue(own.value()),
+                                    HtmlReport.formatValue(base.value())))));
   }
 
   /** Bursts count towards the ordinary p99 unless they have a limit of their own. */
@@ -142,7 +171,7 @@ final class FileLimits {
   }
 
   private LimitResult compareIncrease(double limit, ToDoubleFunction<Window> statistic) {
-    if (!hasControl) {
+    if (control.isEmpty()) {
       return LimitResult.compare(
           limit, Optional.empty(), "the output directory has no control run");
     }

@@ -1,6 +1,7 @@
 package org.baton.scenario.report;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.stream.Collectors;
 import org.baton.api.ModuleSpec;
 import org.baton.checker.Checker;
 import org.baton.checker.Fault;
+import org.baton.checker.Incarnation;
 import org.baton.checker.Invariant;
 import org.baton.checker.InvariantResult;
 import org.baton.checker.TimeSpan;
@@ -64,7 +66,15 @@ record Report(
       String detail) {}
 
   static Report create(Run run, Optional<Run> control) {
-    Map<Invariant, InvariantResult> results = Checker.check(run.getTimeline());
+    Map<Invariant, InvariantResult> results = new EnumMap<>(Checker.check(run.getTimeline()));
+    if (!run.getSubscriberHistories().isEmpty()) {
+      // These results cover the members again, and only some of their checks.
+      Checker.checkReaders(
+              run.getTimeline().getMembers().stream().map(Incarnation::getHistory).toList(),
+              run.getSubscriberHistories(),
+              run.getTimeline().getFaultLog())
+          .forEach((key, all) -> results.merge(key, all, Report::selectStricter));
+    }
     Map<Invariant, InvariantResult> controlResults =
         control.map(other -> Checker.check(other.getTimeline())).orElse(Map.of());
     Map<String, InvariantEntry> invariants = new LinkedHashMap<>();
@@ -76,7 +86,7 @@ record Report(
             .map(swap -> SwapImpact.measure(swap, run, control))
             .toList();
     Map<String, LimitResult> limits =
-        evaluateLimits(run, results, new FileLimits(run, swaps, control.isPresent()));
+        evaluateLimits(run, results, new FileLimits(run, swaps, control));
     int exitCode = ScenarioChecker.PASSED;
     if (!invariants.values().stream().allMatch(InvariantEntry::passed)) {
       exitCode = ScenarioChecker.INVARIANT_FAILED;
@@ -96,6 +106,12 @@ record Report(
             .toList(),
         run.getStealTime().listEntries(),
         TimeBudget.merge(run.getRecords()));
+  }
+
+  private static InvariantResult selectStricter(InvariantResult first, InvariantResult second) {
+    return first.passed() && (!second.passed() || second.checkedCount() > first.checkedCount())
+        ? second
+        : first;
   }
 
   private static Map<String, LimitResult> evaluateLimits(

@@ -47,6 +47,7 @@ final class Run {
   private final Scenario scenario;
   private final List<RunRecord> records;
   private final Timeline timeline;
+  private final List<History> subscriberHistories;
   private final Map<String, SwapTrace> swaps;
   private final Map<Incarnation, MemberLatencies> latencies;
   private final Map<Incarnation, MemberLatencies> unaffectedLatencies;
@@ -67,11 +68,16 @@ final class Run {
       throw new IOException(
           directory.path() + " has no history of member " + recorded.nextClearBit(0));
     }
-    return new Run(scenario, records, histories);
+    return new Run(scenario, records, histories, directory.readSubscriberHistories());
   }
 
-  private Run(Scenario scenario, List<RunRecord> records, List<History> histories) {
+  private Run(
+      Scenario scenario,
+      List<RunRecord> records,
+      List<History> histories,
+      List<History> subscriberHistories) {
     this.scenario = scenario;
+    this.subscriberHistories = subscriberHistories;
     this.records = records;
     steal = new StealTime(records);
     double clockErrorMs =
@@ -257,6 +263,10 @@ final class Run {
 
   List<RunRecord> getRecords() {
     return records;
+  }
+
+  List<History> getSubscriberHistories() {
+    return subscriberHistories;
   }
 
   StealTime getStealTime() {

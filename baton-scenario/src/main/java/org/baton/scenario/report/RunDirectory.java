@@ -38,6 +38,10 @@ public record RunDirectory(Path path) {
         .resolve("member-" + memberIndex + "-" + incarnation + ".history");
   }
 
+  public Path getSubscriberFile(int index) {
+    return path.resolve("subscribers").resolve("subscriber-" + index + ".history");
+  }
+
   public void writeRunRecord(int hostIndex, RunRecord run) throws IOException {
     Files.createDirectories(path);
     Files.write(
@@ -64,8 +68,19 @@ public record RunDirectory(Path path) {
   }
 
   List<History> readHistories() throws IOException {
+    return readHistories(listHistoryFiles());
+  }
+
+  List<History> readSubscriberHistories() throws IOException {
+    Path directory = path.resolve("subscribers");
+    return Files.exists(directory)
+        ? readHistories(listFiles(directory, ".*\\.history"))
+        : List.of();
+  }
+
+  private static List<History> readHistories(List<Path> files) throws IOException {
     List<History> histories = new ArrayList<>();
-    for (Path file : listHistoryFiles()) {
+    for (Path file : files) {
       try {
         FileHistorySink.readHistory(file).ifPresent(histories::add);
       } catch (RuntimeException e) {

@@ -30,6 +30,9 @@ public final class ScenarioChecker {
     try {
       Scenario scenario = ScenarioReader.read(files.getScenarioFile());
       Run run = Run.read(files, scenario);
+      if (run.getSubscriberHistories().size() < scenario.subscribers().count()) {
+        throw new IOException("it lacks the history of a subscriber; see the logs");
+      }
       Optional<Run> control = readControlRun(files.getControlDirectory(), run);
       Report report = Report.create(run, control);
       Files.write(

@@ -64,7 +64,8 @@ final class GroupRun {
   }
 
   /** Writes the run's directory, and returns the events that fired, at their real times. */
-  List<Event> execute(RunDirectory directory, List<Event> events)
+  List<Event> execute(
+      RunDirectory directory, List<Event> events, Scenario.Subscribers subscriberSettings)
       throws IOException, InterruptedException {
     try (var cleanup = new Cleanup()) {
       // Holds the private keys, which do not belong in the results.
@@ -88,9 +89,11 @@ final class GroupRun {
       prepareProcesses(group, listSpares(indexCount, launcher));
       deployment.awaitFounder();
       formGroup(group);
+      var subscribers = cleanup.register(new SubscriberProcesses(subscriberSettings));
+      subscribers.startProcesses(launcher, deployment);
       warmUp(events, launcher);
       var swaps = new SwapDriver(scenario, group, planner, launcher, display);
-      List<Event> firedEvents = runLoad(directory, events, group, testbed, swaps);
+      List<Event> firedEvents = runLoad(directory, events, group, testbed, swaps, subscribers);
       group.stopFinishedMembers();
       return firedEvents;
     }
@@ -202,7 +205,12 @@ final class GroupRun {
   }
 
   private List<Event> runLoad(
-      RunDirectory directory, List<Event> events, Group group, Testbed testbed, SwapDriver swaps)
+      RunDirectory directory,
+      List<Event> events,
+      Group group,
+      Testbed testbed,
+      SwapDriver swaps,
+      SubscriberProcesses subscribers)
       throws IOException, InterruptedException {
     var tasks = new Tasks();
     var injector = new FaultInjector(scenario, group, testbed.findLinks(), tasks, display);
@@ -243,6 +251,7 @@ final class GroupRun {
         } else {
           tasks.startTask(() -> monitor.displayProgress(startNanos, Long.MAX_VALUE));
           tasks.startTask(() -> budgetMonitor.markScenario(startNanos, scenario.duration()));
+          tasks.startTask(() -> subscribers.stopFirstSubscriber(startNanos, display));
           timeline.runEvents(events);
         }
       } finally {
@@ -258,6 +267,7 @@ final class GroupRun {
     display.printEvent("%s", drained ? "the group has drained" : "the group did not drain in 30 s");
     long endNanos = System.nanoTime();
     double cpuSeconds = (double) (group.sumCpuNanos() - startCpuNanos) / 1e9;
+    subscribers.finishHistories();
     Map<String, Double> metrics = computeMetrics(finishHistories(group));
     metrics.putAll(deployment.finishRun());
     scenario.archiveMembers().ifPresent(count -> metrics.put("archive_members", (double) count));
@@ -287,6 +297,10 @@ final class GroupRun {
     metrics.put(
         "unsent_message_count", reports.stream().mapToDouble(Report.Finished::unsentCount).sum());
     metrics.put("payload_zlib_ratio", workload.measureCompressionRatio());
+    if (scenario.application().checkpointTime().isPresent()) {
+      metrics.put(
+          "resumed_checkpoint_count", (double) sumCounter.applyAsLong("local_checkpoints_resumed"));
+    }
     long writtenBytes = sumCounter.applyAsLong("block_bytes_written");
     if (writtenBytes > 0) {
       metrics.put(

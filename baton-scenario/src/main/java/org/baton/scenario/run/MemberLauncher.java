@@ -23,12 +23,15 @@ import org.baton.scenario.control.MemberNames;
 import org.baton.scenario.deployment.Deployment;
 import org.baton.scenario.format.Action;
 import org.baton.scenario.member.MemberMain;
+import org.baton.scenario.member.SubscriberMain;
 import org.baton.scenario.network.Testbed;
 import org.baton.scenario.report.RunDirectory;
 import org.baton.scenario.workload.Workload;
 
 /** Starts member processes. */
 final class MemberLauncher {
+  private static final String JAVA =
+      Path.of(System.getProperty("java.home"), "bin", "java").toString();
   private static final long MIB = 1 << 20;
   private static final int CROWDED_MEMBERS_PER_CORE = 2;
   private static final long SEND_INTERVAL_NANOS_PER_MEMBER = 500_000;
@@ -136,7 +139,7 @@ final class MemberLauncher {
   MemberProcess launchMember(int index, int incarnation, Action.Build build) throws IOException {
     Path classes = Files.createDirectories(getClassPathDirectory(scratchDirectory, index));
     List<String> command = new ArrayList<>(testbed.getCommandPrefix(index));
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JAVA);
     command.addAll(jvmOptions);
     command.add("-cp");
     command.add(
@@ -180,6 +183,30 @@ final class MemberLauncher {
                 .map(file -> file.toAbsolutePath().toString())
                 .orElse("")));
     return process;
+  }
+
+  /** On an emulated network, it shares the namespace of a member. */
+  Process launchSubscriber(int index) throws IOException {
+    int memberCount = workload.scenario().members();
+    List<String> command = new ArrayList<>(testbed.getCommandPrefix(index % memberCount));
+    command.add(JAVA);
+    command.addAll(jvmOptions);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.add(SubscriberMain.class.getName());
+    command.addAll(
+        new SubscriberMain.Settings(
+                index,
+                identity.name(),
+                identity.credentialsDirectory().map(Path::toString).orElse(""),
+                directory.path().toString(),
+                deployment.getClockOffsetNanos(),
+                IntStream.range(0, memberCount).mapToObj(testbed::getAddress).toList())
+            .toArguments());
+    Path log = directory.path().resolve("logs", "subscriber-" + index + ".log");
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(log.toFile())
+        .start();
   }
 
   /**

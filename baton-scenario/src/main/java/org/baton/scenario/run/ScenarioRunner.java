@@ -61,14 +61,13 @@ public final class ScenarioRunner {
           AotCache.prepareOptions(
               scenario, scenario.members() / deployment.getMachineCount(), output);
       var run = new GroupRun(options, workload, deployment, _ -> jvmOptions, output);
-      List<Event> firedEvents = run.execute(directory, scenario.events());
+      List<Event> firedEvents = run.execute(directory, scenario.events(), scenario.subscribers());
       if (scenario.limits().needsControlRun()) {
-        output.println("\nControl run: the same seed, without swaps.");
+        output.println("\nControl run: the same seed, without swaps or subscribers.");
         run.execute(
             directory.getControlDirectory(),
-            firedEvents.stream()
-                .filter(event -> !(event.action() instanceof Action.Swap))
-                .toList());
+            firedEvents.stream().filter(event -> !(event.action() instanceof Action.Swap)).toList(),
+            Scenario.Subscribers.NONE);
       }
     }
     output.println();

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.baton.api.Message;
 import org.baton.api.SubscriptionException;
 import org.baton.checker.history.History;
+import org.baton.checker.history.HistoryRecorder;
 import org.baton.core.platform.Release;
 import org.baton.simulator.cluster.SimulatedReader.SavedState;
 import org.baton.simulator.platform.SeededRandom;
@@ -19,7 +20,6 @@ import org.baton.simulator.platform.SeededRandom;
 public final class Readers {
   static final String CHECK = "subscription";
 
-  private static final int FIRST_READER_INDEX = 10_000;
   private static final int MAX_RUNNING_COUNT = 3;
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(60);
 
@@ -114,7 +114,8 @@ public final class Readers {
   }
 
   SimulatedReader addReader(SavedState start) {
-    readers.add(new SimulatedReader(cluster, FIRST_READER_INDEX + readers.size(), start));
+    readers.add(
+        new SimulatedReader(cluster, HistoryRecorder.FIRST_READER_INDEX + readers.size(), start));
     return readers.getLast();
   }
 
