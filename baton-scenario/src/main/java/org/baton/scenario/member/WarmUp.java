@@ -62,6 +62,7 @@ final class WarmUp {
       var application =
           new ScenarioApplication(
               new SeededState(0, 0),
+              new CheckpointFile(directory.resolve("checkpoint")),
               new Load(workload, settings, recorder),
               new DeliveryThrottle(workload),
               new LineCodec<>(Report.class)::encode);

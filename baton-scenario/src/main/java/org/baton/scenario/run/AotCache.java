@@ -96,7 +96,8 @@ final class AotCache {
               new SingleMachine(workload.scenario()),
               index -> index == TRAINED_INDEX ? trainingOptions : List.of(),
               new PrintWriter(Writer.nullWriter()))
-          .execute(new RunDirectory(directory), workload.scenario().events());
+          .execute(
+              new RunDirectory(directory), workload.scenario().events(), Scenario.Subscribers.NONE);
       // Concurrent runs see either no cache or a complete one.
       Path partial = cache.resolveSibling(directory.getFileName() + ".partial");
       Files.move(Files.move(trained, partial), cache, StandardCopyOption.ATOMIC_MOVE);
