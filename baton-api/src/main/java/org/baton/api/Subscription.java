@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 /** A running subscriber. Thread-safe. */
 public interface Subscription extends AutoCloseable {
   /**
+   * The progress of a subscriber.
+   *
    * @param source the address of the member that serves the subscriber; empty while it seeks one
    * @param consumedIndex the last message whose callback has returned, or that precedes the start
    * @param durableIndex the last durable message, as of the source's last reply

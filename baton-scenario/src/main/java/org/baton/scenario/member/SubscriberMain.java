@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
@@ -19,7 +20,7 @@ import org.baton.scenario.report.RunDirectory;
 
 /** A subscriber that records the whole run. Once its input ends, it catches up and exits. */
 public final class SubscriberMain {
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** Longer than the interval of an idle source's replies. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -76,6 +77,8 @@ public final class SubscriberMain {
                 .map(it -> Credentials.inDirectory(Path.of(it), "subscriber")));
     Subscription subscription = Baton.subscribe(config, SubscriptionStart.atIndex(1), callbacks);
     try (subscription) {
+      subscription.whenStarted().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+      System.out.println("started");
       System.in.transferTo(OutputStream.nullOutputStream());
       awaitLastMessage(subscription);
     }
@@ -84,7 +87,7 @@ public final class SubscriberMain {
   }
 
   private static void awaitLastMessage(Subscription subscription) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     Subscription.Status status;
     do {
       Thread.sleep(POLL_INTERVAL);

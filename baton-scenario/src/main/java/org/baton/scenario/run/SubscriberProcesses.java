@@ -27,6 +27,11 @@ final class SubscriberProcesses implements Closeable {
         index += deployment.getMachineCount()) {
       processes.put(index, launcher.launchSubscriber(index));
     }
+    for (var entry : processes.entrySet()) {
+      if (entry.getValue().inputReader().readLine() == null) {
+        throw new IOException("subscriber " + entry.getKey() + " has not started; see its log");
+      }
+    }
   }
 
   /** Stops subscriber 0 for the scenario's period, or until this task is interrupted. */
