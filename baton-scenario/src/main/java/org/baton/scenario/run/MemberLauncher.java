@@ -203,10 +203,7 @@ final class MemberLauncher {
                 IntStream.range(0, memberCount).mapToObj(testbed::getAddress).toList())
             .toArguments());
     Path log = directory.path().resolve("logs", "subscriber-" + index + ".log");
-    return new ProcessBuilder(command)
-        .redirectErrorStream(true)
-        .redirectOutput(log.toFile())
-        .start();
+    return new ProcessBuilder(command).redirectError(log.toFile()).start();
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +32,7 @@ final class OrderGateway implements AutoCloseable {
       Set.of(Reason.FENCED, Reason.TOO_MANY_NAMES, Reason.LEVEL_TOO_LOW);
 
   private final Consumer<Execution> executionListener;
+  private final CheckpointFile checkpoint;
   private MemberConfig config;
   private Replica replica;
   private volatile Member member;
@@ -47,11 +49,12 @@ final class OrderGateway implements AutoCloseable {
 
   /**
    * {@code executionListener} runs on the delivery thread. It misses the executions that a snapshot
-   * replaces, and sees archived ones again when this gateway restarts the group from disk.
+   * replaces, and sees those after its checkpoint, or archived ones, again after a restart.
    */
   OrderGateway(MemberConfig config, boolean isFounder, Consumer<Execution> executionListener) {
     this.config = config;
     this.executionListener = executionListener;
+    checkpoint = new CheckpointFile(Path.of(config.dataDirectory().orElseThrow() + ".checkpoint"));
     startMember(isFounder ? Baton::found : Baton::join);
   }
 
@@ -109,6 +112,7 @@ final class OrderGateway implements AutoCloseable {
       stopReason = "the gateway is closed";
     }
     member.close();
+    checkpoint.close();
   }
 
   /** Each incarnation opens the name once, which fences the one before it. */
@@ -140,9 +144,9 @@ final class OrderGateway implements AutoCloseable {
     Thread.sleep(RETRY_DELAY);
   }
 
-  /** Each incarnation starts with an empty book, and restores a snapshot into it. */
+  /** Each incarnation starts with an empty book, and loads its checkpoint or a snapshot. */
   private synchronized void startMember(BiFunction<MemberConfig, Application, Member> start) {
-    replica = new Replica(executionListener);
+    replica = new Replica(checkpoint, executionListener);
     member = start.apply(config, replica);
     var _ = member.whenTerminated().thenAccept(this::onTerminated);
   }

@@ -7,8 +7,11 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.lang.System.Logger.Level;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.baton.api.Application;
+import org.baton.api.Checkpoint;
 import org.baton.api.Message;
 import org.baton.api.Snapshot;
 import org.example.orders.OrderBook.RestingOrder;
@@ -21,10 +24,12 @@ final class Replica implements Application {
 
   private static final System.Logger LOG = System.getLogger(Replica.class.getName());
 
-  private final OrderBook book = new OrderBook();
+  private final CheckpointFile checkpoint;
   private final Consumer<Execution> executionListener;
+  private OrderBook book = new OrderBook();
 
-  Replica(Consumer<Execution> executionListener) {
+  Replica(CheckpointFile checkpoint, Consumer<Execution> executionListener) {
+    this.checkpoint = checkpoint;
     this.executionListener = executionListener;
   }
 
@@ -39,6 +44,7 @@ final class Replica implements Application {
       return;
     }
     executionListener.accept(executeCommand(message, command));
+    checkpoint.saveIfDue(message, this::listOrders);
   }
 
   /**
@@ -61,9 +67,19 @@ final class Replica implements Application {
   }
 
   @Override
-  public synchronized void restore(long index, InputStream snapshot) {
-    var reader = new BufferedReader(new InputStreamReader(snapshot, UTF_8));
-    reader.lines().map(RestingOrder::parse).forEach(book::addOrder);
+  public void restore(long index, InputStream snapshot) {
+    replaceBook(new BufferedReader(new InputStreamReader(snapshot, UTF_8)).lines());
+  }
+
+  /** Spares a restarted gateway the snapshot: it replays only what followed its checkpoint. */
+  @Override
+  public Optional<Checkpoint> findCheckpoint() {
+    return checkpoint.findCheckpoint(this::replaceBook);
+  }
+
+  private synchronized void replaceBook(Stream<String> encodedOrders) {
+    book = new OrderBook();
+    encodedOrders.map(RestingOrder::parse).forEach(book::addOrder);
   }
 
   synchronized List<RestingOrder> listOrders() {

@@ -95,6 +95,8 @@ class OrderGatewayTest {
     crashAndRestart(0);
     swap.get();
     assertEquals(List.of(), replacedExecutions);
+    assertEquals(
+        1, gateways.get(0).getMember().getStatus().counters().get("local_checkpoints_resumed"));
 
     // A majority crashes. The group restarts from disk, and may reuse indexes that were never
     // accepted. Gateway 2 has to rejoin by itself, and to repeat its pending command.
