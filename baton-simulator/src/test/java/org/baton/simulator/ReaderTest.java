@@ -61,6 +61,27 @@ class ReaderTest {
         });
   }
 
+  /** That snapshot is at an empty slot, which no archive stores. */
+  @Test
+  void subscriberCrossesARestartFromASnapshotAfterTheLastEntry() {
+    runScript(
+        WITH_HISTORY,
+        cluster -> {
+          SimulatedSubscriber subscriber = cluster.getReaders().startSubscriber();
+          cluster.runFor(PERIOD);
+          cluster.getWorkload().stop();
+          cluster.runFor(PERIOD);
+          SimulatedMember archive = listArchiving(cluster).getLast();
+          cluster.getDirectories().emptyDirectory(archive);
+          cluster.runFor(PERIOD.multipliedBy(3));
+
+          restartAll(cluster);
+          cluster.runFor(Duration.ofSeconds(15));
+
+          assertThat(subscriber.getSubscription().getStatus().source()).isPresent();
+        });
+  }
+
   @Test
   void subscriberBehindTheHistoryFailsWithTheNextRetainedIndex() {
     runScript(

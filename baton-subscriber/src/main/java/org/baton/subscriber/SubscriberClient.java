@@ -164,7 +164,7 @@ public final class SubscriberClient implements Subscription {
     SubscriptionException failure = search.findCommonFailure().orElse(null);
     Reason reason = failure == null ? null : failure.getReason();
     long nowNanos = scheduler.nanoTime();
-    if (reason != failureReason) {
+    if (reason != null && reason != failureReason) {
       failureReason = reason;
       failureNanos = nowNanos;
     }

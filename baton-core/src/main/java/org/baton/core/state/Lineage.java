@@ -19,8 +19,8 @@ import org.baton.spi.codec.Since;
  *     unknown. The departures of a view record expire
  * @param forcedIndexes like {@code recoveredIndexes}, for forced restarts. An archive's later
  *     messages may have been delivered, so they stay readable
- * @param endSlots by generation number, the last slot that a restart recovered, or 0 if that
- *     generation made no callback. An archive's later events are not part of this history
+ * @param endSlots by generation number, the last archived slot that a restart recovered, or 0 if
+ *     that generation made no callback. An archive's later events are not part of this history
  */
 public record Lineage(
     List<Generation> generations,

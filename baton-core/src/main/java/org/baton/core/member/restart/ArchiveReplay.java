@@ -49,6 +49,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
 
   private final AtomicLong stepCount = new AtomicLong();
   private WithheldSwaps withheldSwaps = WithheldSwaps.NONE;
+  private long lastEntrySlot;
 
   private @Nullable GroupState lastState;
   private final NameTable names = new NameTable();
@@ -141,7 +142,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
       // The restart notice is withheld until the first view, which is a generation's first
       // callback.
       boolean isEmpty = withheldSwaps.awaitsFirstView() || lastState.isProvisional();
-      lineage = lineage.withEndSlot(parent, isEmpty ? 0 : history.getEnd().slotIndex());
+      lineage = lineage.withEndSlot(parent, isEmpty ? 0 : lastEntrySlot);
     }
     return lineage.withRecoveredIndex(parent, restart.recoveredIndex(), restart.forced());
   }
@@ -155,6 +156,10 @@ final class ArchiveReplay implements ReplayPort.Replay {
       timeMicros = header.timeMicros();
       names.restore(header.names());
       withheldSwaps = header.withheldSwaps();
+      lastEntrySlot =
+          extent.start().equals(history.getEnd())
+              ? header.lastEntrySlot()
+              : history.getEnd().slotIndex();
       senderSequences.putAll(header.senderSequences());
       observer.onReplay(extent.start().lastIndex(), header.state(), List.of());
       application.restore(

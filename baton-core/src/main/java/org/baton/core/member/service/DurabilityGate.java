@@ -241,6 +241,8 @@ public final class DurabilityGate {
         sequences.replace(run.sender().id(), run.getFirstSequence() - 1);
       }
     }
-    return new SnapshotHeader(state, sequences, withheldSwaps, timeMicros, names.save());
+    long lastEntrySlot = (hasReleasedSlots ? archivedPosition : position).slotIndex();
+    return new SnapshotHeader(
+        state, sequences, withheldSwaps, timeMicros, names.save(), lastEntrySlot);
   }
 }

@@ -16,13 +16,15 @@ import org.baton.spi.codec.Since;
  *
  * @param senderSequences the last message of each voter, by member id
  * @param timeMicros the group time
+ * @param lastEntrySlot the last slot of the snapshot that archives store; later ones are empty
  */
 public record SnapshotHeader(
     GroupState state,
     Map<Long, Long> senderSequences,
     WithheldSwaps withheldSwaps,
     @Since(2) long timeMicros,
-    @Since(2) SenderNames names) {
+    @Since(2) SenderNames names,
+    @Since(2) long lastEntrySlot) {
   private static final Codec<SnapshotHeader> CODEC = Codec.of(SnapshotHeader.class);
 
   /** Precedes the length. Format 2 starts with the length, which is never negative. */

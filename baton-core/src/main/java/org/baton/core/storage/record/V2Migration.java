@@ -70,7 +70,12 @@ final class V2Migration {
   static SnapshotHeader decodeSnapshotHeader(byte[] bytes) {
     V2.SnapshotHeader old = Codec.ofFixedLayout(V2.SnapshotHeader.class).decode(bytes);
     return new SnapshotHeader(
-        toGroupState(old.state()), old.senderSequences(), WithheldSwaps.NONE, 0, SenderNames.NONE);
+        toGroupState(old.state()),
+        old.senderSequences(),
+        WithheldSwaps.NONE,
+        0,
+        SenderNames.NONE,
+        0);
   }
 
   static ArchivedSlot decodeSlot(ByteBuffer payload) {
