@@ -17,7 +17,11 @@ public record LogSpace(long totalBytes, long usableBytes, long freeBytes) {
    * whole group, so a node whose stopped processes pin nearly everything falls behind instead.
    */
   public long getMaxUndurableBytes() {
-    return Math.max(usableBytes / 3, totalBytes / 16);
+    return Math.max(usableBytes / 3, getMinUndurableBytes());
+  }
+
+  public long getMinUndurableBytes() {
+    return totalBytes / 16;
   }
 
   /** Returns the size of the node's own blocks that may be waiting to be ordered. */

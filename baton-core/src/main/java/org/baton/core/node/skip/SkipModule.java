@@ -11,6 +11,7 @@ import org.baton.core.block.Block;
 import org.baton.core.node.block.BlockStoreModule;
 import org.baton.core.node.block.RepairTail;
 import org.baton.core.node.log.ReplicatedLog;
+import org.baton.core.platform.Platform;
 import org.baton.core.service.Group;
 import org.baton.core.service.NodeMembers;
 import org.baton.core.service.NodeRequest;
@@ -56,6 +57,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
 
   private final Peer self;
   private final Peer delegate;
+  private final Platform platform;
   private final Clock clock;
   private final ByteBufAllocator allocator;
   private final NodeStream stream;
@@ -77,6 +79,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   private boolean isVoter;
 
   // When this node last executed a current checkpoint or skipped, and the checkpoints since then.
+  // That is platform time, because the module's clock omits the waits for a CPU.
   private long currentNanos;
   private long lateCheckpointCount;
 
@@ -94,6 +97,8 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     this.modules = modules;
     this.transfer = new SnapshotTransfer(context, modules.store().getTail(), new LocalNode());
     this.logBytes = logBytes;
+    this.platform = local.platform();
+    this.currentNanos = platform.nanoTime();
     this.maxBacklogBytes = local.config().retentionBytes() / 4;
     this.skipCount = local.counters().register("node_skips");
     context.subscribe(Group.SERVICE, this);
@@ -117,7 +122,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     consumedSlot = checkpoint.consumedSlot();
     if (modules.delivery().getExecutedSlot() >= modules.log().getStableSlot()) {
-      currentNanos = clock.getNanos();
+      currentNanos = platform.nanoTime();
       lateCheckpointCount = 0;
       transfer.postponeQuery(TIMING.getStallTimeoutNanos());
     } else {
@@ -135,7 +140,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
    */
   private boolean isBacklogWorthExecuting() {
     long nowNanos = clock.getNanos();
-    long elapsedNanos = nowNanos - currentNanos;
+    long elapsedNanos = platform.nanoTime() - currentNanos;
     long lagNanos = elapsedNanos - lateCheckpointCount * TIMING.getHeartbeatIntervalNanos();
     return lagNanos < Math.min(TIMING.toleratedPauseNanos() + elapsedNanos / 2, MAX_LAG_NANOS)
         && nowNanos - modules.log().getProgress().lastProgressNanos()
@@ -253,7 +258,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     long slotIndex = snapshot.getSlotIndex();
     LOG.info("{}: its node lags, and skips from slot {} to {}", delegate, executedSlot, slotIndex);
     skipCount.increment();
-    currentNanos = clock.getNanos();
+    currentNanos = platform.nanoTime();
     lateCheckpointCount = 0;
     stream.publish(describeGap());
     stream.publish(new StreamRecord.Durable(slotIndex, 0));

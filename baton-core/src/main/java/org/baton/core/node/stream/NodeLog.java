@@ -92,6 +92,9 @@ public final class NodeLog implements BlockLog {
   /** A block has found no space since the last truncation. */
   private boolean hasRefusedBlock;
 
+  /** The blocks of the last slot that the node tried to hold have found no space. */
+  private boolean isRefusingSlot;
+
   private boolean isShort;
   private boolean isTruncationDue;
   private long truncatedEnd;
@@ -190,9 +193,10 @@ public final class NodeLog implements BlockLog {
   public boolean tryAddBlocks(List<Block> blocks) {
     confirmFills(blocks);
     // A part of a slot's blocks would only keep the memory full.
-    return ((!enabled || hasSpace(countMissingBytes(blocks)))
-            && blocks.stream().allMatch(block -> tryAddBlock(block, block::writeShared)))
-        || refuseBlocks();
+    isRefusingSlot =
+        (enabled && !hasSpace(countMissingBytes(blocks)))
+            || !blocks.stream().allMatch(block -> tryAddBlock(block, block::writeShared));
+    return !isRefusingSlot || refuseBlocks();
   }
 
   @Override
@@ -359,8 +363,11 @@ public final class NodeLog implements BlockLog {
   }
 
   /** Returns Long.MAX_VALUE if the node has no log. */
-  long getMaxUndurableBytes() {
-    return measureSpace().totalBytes() == 0 ? Long.MAX_VALUE : space.getMaxUndurableBytes();
+  long getMaxUndurableBytes(boolean isGroupStalled) {
+    if (measureSpace().totalBytes() == 0) {
+      return Long.MAX_VALUE;
+    }
+    return isGroupStalled && isRefusingSlot ? space.getMinUndurableBytes() : space.getMaxUndurableBytes();
   }
 
   void wakeMembersAfterCommit(List<MemberSlot> members) {
