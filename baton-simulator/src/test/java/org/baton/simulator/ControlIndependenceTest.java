@@ -256,7 +256,12 @@ final class ControlIndependenceTest {
             .withParameters(
                 Map.of("hold_ms", "" + holdMillis, "hold_onset_ms", "" + onset.toMillis()));
     for (int swapIndex = 0; swapIndex < swapCount; swapIndex++) {
-      Scripts.swap(cluster, module, jar);
+      // The declaration leaves the module to the ordering deadline, which it does not extend.
+      SwapRequest request =
+          cluster
+              .createSwap(SwapRequest.Mode.SWAP, List.of(module), jar)
+              .withDeclaredLatency(SwapRequest.MAX_DECLARED_LATENCY);
+      cluster.await(cluster.listActive().getLast().swap(request));
     }
   }
 

@@ -290,7 +290,12 @@ public final class ModuleComparer {
     Set<Peer> nodes = selectProbedNodes(judges);
     String swapId = trial == null || trialJudges.isEmpty() ? "" : trial.getId();
     history.recordRound(List.copyOf(nodes), nowNanos);
-    channel.send(List.copyOf(nodes), new Probe(nowNanos, swapId, kinds), Unpooled.EMPTY_BUFFER);
+    var probe = new Probe(nowNanos, swapId, kinds);
+    Peer self = requireNonNull(roster).getSelf();
+    channel.send(
+        nodes.stream().filter(it -> !it.equals(self)).toList(), probe, Unpooled.EMPTY_BUFFER);
+    // At once, so that a window that ends now has the handlers that have prolonged it.
+    recordReply(self, createReply(probe));
     for (ModuleKind kind : kinds) {
       updateJudge(kind, trialJudges.get(kind), trialDeclaredNanos, nodes, nowNanos);
       RegressionJudge judge = findProbationJudge(kind, nowNanos);
@@ -359,29 +364,30 @@ public final class ModuleComparer {
 
   private void onMessage(Peer source, ComparisonMessage message) {
     switch (message) {
-      case Probe probe -> answerProbe(source, probe);
+      case Probe probe -> channel.send(List.of(source), createReply(probe), Unpooled.EMPTY_BUFFER);
       case Reply reply -> {
         if (timer.isScheduled()) {
-          history.recordReply(source.id(), reply, platform.nanoTime());
-          reply.live().forEach(usage -> addUsage(source, false, usage));
-          reply.trial().forEach(usage -> addUsage(source, true, usage));
-          trialJudges.values().forEach(it -> it.recordInstance(source.id(), reply.trial()));
-          probations.values().forEach(it -> it.judge().recordInstance(source.id(), reply.live()));
+          recordReply(source, reply);
         }
       }
     }
   }
 
-  private void answerProbe(Peer leader, Probe probe) {
-    List<Usage> trialUsages =
-        trial != null && trial.getId().equals(probe.swapId())
-            ? takeUsages(trialMeter, probe)
-            : List.of();
-    List<Usage> liveUsages = takeUsages(liveMeter, probe);
-    channel.send(
-        List.of(leader),
-        new Reply(probe.sentNanos(), platform.getEpochMicros(), liveUsages, trialUsages),
-        Unpooled.EMPTY_BUFFER);
+  private void recordReply(Peer node, Reply reply) {
+    history.recordReply(node.id(), reply, platform.nanoTime());
+    reply.live().forEach(usage -> addUsage(node, false, usage));
+    reply.trial().forEach(usage -> addUsage(node, true, usage));
+    trialJudges.values().forEach(it -> it.recordInstance(node.id(), reply.trial()));
+    probations.values().forEach(it -> it.judge().recordInstance(node.id(), reply.live()));
+  }
+
+  private Reply createReply(Probe probe) {
+    boolean runsTrial = trial != null && trial.getId().equals(probe.swapId());
+    return new Reply(
+        probe.sentNanos(),
+        platform.getEpochMicros(),
+        takeUsages(liveMeter, probe),
+        runsTrial ? takeUsages(trialMeter, probe) : List.of());
   }
 
   private static List<Usage> takeUsages(ModuleMeter meter, Probe probe) {
