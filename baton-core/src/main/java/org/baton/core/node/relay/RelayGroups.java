@@ -57,9 +57,7 @@ public final class RelayGroups {
     List<Peer> selectedRelays = new ArrayList<>();
     List<Peer> direct = new ArrayList<>(roster.getCoordinators());
     for (List<Peer> group : groups) {
-      if (nodeCount > maxDirectCount
-          && group.size() > 1
-          && roster.isEligible(group.getFirst())) {
+      if (nodeCount > maxDirectCount && group.size() > 1 && roster.isEligible(group.getFirst())) {
         selectedRelays.add(group.getFirst());
       } else {
         direct.addAll(group);

@@ -36,8 +36,11 @@ class RelayGroupsTest {
       List<Peer> reached = new ArrayList<>(groups.getDirectMembers());
       reached.add(roster.getSelf());
       for (Peer relay : groups.getRelays()) {
-        List<Peer> children = new RelayGroups(rosters.apply(relay), AUTOMATIC_GROUP_SIZE).getNeighbors();
-        assertThat(children).hasSizeLessThan(16).hasSizeLessThanOrEqualTo(groups.getRelayChildCount());
+        List<Peer> children =
+            new RelayGroups(rosters.apply(relay), AUTOMATIC_GROUP_SIZE).getNeighbors();
+        assertThat(children)
+            .hasSizeLessThan(16)
+            .hasSizeLessThanOrEqualTo(groups.getRelayChildCount());
         reached.add(relay);
         reached.addAll(children);
       }
