@@ -35,12 +35,21 @@ public final class SendCredit {
   private long reportedDemand;
   private long countedDemand;
 
+  /** What this sender has sent while the pace passed about the last window. */
+  private double recentCost;
+
+  /** The last credit came directly from the leader, and not through the log. */
+  private boolean isNodeLate;
+
   /**
    * A demand reaches the leader, and returns in a credit, within about two further credits. Until
    * then the share does not reflect it, and all senders could spend the same spare window.
    */
   public void applyCredit(Credit newCredit, long releasedSequence) {
     unaccepted.releaseUpTo(releasedSequence);
+    long tickCount = Math.max(newCredit.paceTicks() - credit.paceTicks(), 0);
+    recentCost *= StrictMath.exp((double) -tickCount / Window.TICKS_PER_WINDOW);
+    isNodeLate = releasedSequence > 0;
     credit = newCredit;
     long demand = getDemand();
     countedDemand = Math.min(reportedDemand, demand);
@@ -62,6 +71,7 @@ public final class SendCredit {
     long cost = CostLedger.computeCost(run.getMessageCount(), run.getByteCount());
     queuedCount -= run.getMessageCount();
     queuedCost -= cost;
+    recentCost += (double) cost;
     unaccepted.addRange(run.getFirstSequence(), run.getLastSequence(), cost, credit.paceTicks());
   }
 
@@ -70,6 +80,7 @@ public final class SendCredit {
     long cost = CostLedger.computeCost(1, byteCount);
     queuedCount--;
     queuedCost -= cost;
+    recentCost += (double) cost;
     unaccepted.extendLastRange(sequence, cost);
   }
 
@@ -95,9 +106,14 @@ public final class SendCredit {
     return Math.max(getAvailableCost(), limit - unaccepted.getTotalCost());
   }
 
-  /** An overdue sender claims no share, which would be lost to the senders that can use it. */
+  /**
+   * A late sender turns its share over more slowly than the window. It claims only what it uses,
+   * because the rest would be lost to the other senders.
+   */
   public long getDemand() {
-    return unaccepted.getAge(credit.paceTicks()) > OVERDUE_TICKS ? 0 : getBacklogCost();
+    return isNodeLate || unaccepted.getAge(credit.paceTicks()) > OVERDUE_TICKS
+        ? Math.min((long) recentCost, getBacklogCost())
+        : getBacklogCost();
   }
 
   /**

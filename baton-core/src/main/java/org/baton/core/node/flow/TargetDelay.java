@@ -1,6 +1,7 @@
 package org.baton.core.node.flow;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import org.baton.core.credit.Window;
 import org.baton.core.state.Command.Credit;
@@ -21,8 +22,11 @@ final class TargetDelay {
   /** The queue may take up to five sixths of the cycle, if that still raises the rate. */
   private static final int MAX_BASE_DIVISOR = 6;
 
-  private static final int DELAYS_BEFORE_FIRST_PROBE = 3;
-  private static final int DELAYS_BETWEEN_PROBES = 8;
+  private static final int DELAYS_PER_FILLED_PERIOD = 3;
+
+  /** A probe takes about half a second, and may lose a third of the rate meanwhile. */
+  private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(4);
+
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(400);
   private static final long MAX_NANOS = TimingConfig.DEFAULT.removalDeadlineNanos();
 
@@ -35,7 +39,10 @@ final class TargetDelay {
   private long minNanos = Window.MIN_DELAY_NANOS;
   private long delayNanos = minNanos;
   private long lastEstimateNanos = delayNanos;
-  private int delaysBeforeProbe = DELAYS_BEFORE_FIRST_PROBE;
+  private long nanosUntilProbe;
+
+  /** The highest rate of a filled window since the last probe, in cost per nanosecond. */
+  private double peakRate;
 
   // The current measurement.
   private long startWindow;
@@ -112,12 +119,18 @@ final class TargetDelay {
         long maxNanos = Math.max(delayNanos, MAX_UNPROBED_NANOS);
         applyEstimate(Math.min(HEADROOM_FACTOR * cycleNanos, maxNanos), window);
       }
-    } else if (measuredNanos >= delaysBeforeProbe * delayNanos && releasedCost >= window) {
-      cycleBeforeProbeNanos = (long) ((double) window / releasedCost * measuredNanos);
+    } else if (measuredNanos >= DELAYS_PER_FILLED_PERIOD * delayNanos && releasedCost >= window) {
+      double rate = (double) releasedCost / measuredNanos;
+      peakRate = Math.max(peakRate, rate);
+      nanosUntilProbe -= measuredNanos;
       restartMeasurement(window);
-      probeWindow = Math.ceilDiv(window, 2);
-      // The senders learn of the probe up to one cycle later.
-      earlierCost = window + probeWindow / 2;
+      if (nanosUntilProbe <= 0 || 4 * rate < 3 * peakRate) {
+        peakRate = rate;
+        cycleBeforeProbeNanos = (long) (window / rate);
+        probeWindow = Math.ceilDiv(window, 2);
+        // The senders learn of the probe up to one cycle later.
+        earlierCost = window + probeWindow / 2;
+      }
     }
   }
 
@@ -130,9 +143,8 @@ final class TargetDelay {
         isProbing() && estimateNanos > 2 * delayNanos && 4 * cycleBeforeProbeNanos > 5 * delayNanos;
     long maxNanos = Math.max(lastEstimateNanos, isObvious ? 2 * cycleBeforeProbeNanos : delayNanos);
     long nanos = Math.max(Math.min(estimateNanos, maxNanos), minNanos);
-    boolean isSettled = 4 * nanos > 3 * delayNanos && estimateNanos <= delayNanos;
-    delaysBeforeProbe =
-        isProbing() && isSettled ? DELAYS_BETWEEN_PROBES : DELAYS_BEFORE_FIRST_PROBE;
+    boolean isSettled = 4 * nanos > 3 * delayNanos && 4 * estimateNanos <= 5 * delayNanos;
+    nanosUntilProbe = isProbing() && isSettled ? PROBE_INTERVAL_NANOS : 0;
     delayNanos = nanos;
     lastEstimateNanos = estimateNanos;
     restartMeasurement(window);
