@@ -39,7 +39,7 @@ final class FrameQueue {
   }
 
   /** {@code owner} keeps the memory of {@code body} allocated. */
-  private record Frame(byte[] header, ByteBuffer body, @Nullable ByteBuf owner, int byteCount) {
+  private record Frame(byte[] header, ByteBuffer body, @Nullable ByteBuf owner, int byteCount, long queuedNanos) {
     void release() {
       if (owner != null) {
         owner.release();
@@ -61,7 +61,8 @@ final class FrameQueue {
     ByteBuffer view = body == null ? NO_BODY : body.nioBuffer();
     int byteCount = FrameDecoder.PREFIX_BYTES + header.length + view.remaining();
     if (budget.hasRoom(queuedBytes, byteCount)) {
-      frames.addLast(new Frame(header, view, body == null ? null : body.retain(), byteCount));
+      ByteBuf owner = body == null ? null : body.retain();
+      frames.addLast(new Frame(header, view, owner, byteCount, System.nanoTime()));
       addQueuedBytes(Math.max(byteCount, MIN_CHARGED_BYTES));
     } else {
       counters.add(Counter.FRAMES_DROPPED, 1);
@@ -86,7 +87,12 @@ final class FrameQueue {
   }
 
   void discardAll() {
-    while (!frames.isEmpty()) {
+    discardOlderThan(-1);
+  }
+
+  void discardOlderThan(long maxAgeNanos) {
+    long nowNanos = System.nanoTime();
+    while (!frames.isEmpty() && nowNanos - frames.getFirst().queuedNanos() > maxAgeNanos) {
       removeFrame(Counter.FRAMES_DISCARDED).release();
     }
   }

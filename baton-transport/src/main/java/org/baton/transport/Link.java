@@ -72,6 +72,10 @@ final class Link implements Connector.Listener {
     scheduleFlush();
   }
 
+  void discardFrames(long maxAgeNanos) {
+    queue.discardOlderThan(maxAgeNanos);
+  }
+
   void scheduleFlush() {
     if (!flushScheduled) {
       flushScheduled = true;

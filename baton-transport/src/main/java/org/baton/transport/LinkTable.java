@@ -230,6 +230,13 @@ final class LinkTable {
     List.copyOf(connections).forEach(Connection::sendProbe);
   }
 
+  void discardBulkFrames(Peer peer, long maxAgeNanos) {
+    Link link = bulk.linksById.get(peer.id());
+    if (link != null) {
+      link.discardFrames(maxAgeNanos);
+    }
+  }
+
   void disconnect(Peer peer) {
     closeLinks(
         link ->

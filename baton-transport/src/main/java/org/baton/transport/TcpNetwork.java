@@ -262,6 +262,11 @@ public final class TcpNetwork implements Network, AutoCloseable {
     getLinks().disconnect(peer);
   }
 
+  @Override
+  public void discardBulkFrames(Peer peer, long maxAgeNanos) {
+    getLinks().discardBulkFrames(peer, maxAgeNanos);
+  }
+
   /** Thread-safe. */
   @Override
   public ByteBufAllocator getAllocator() {

@@ -185,6 +185,22 @@ class TcpNetworkTest {
   }
 
   @Test
+  void discardsOnlyTheOldBulkFramesOfOnePeer() {
+    TestNode third = cluster.addNode();
+    sendMebibytes(first, second, 3);
+    sendMebibytes(first, third, 1);
+    first.sendText(second.peer, "control");
+
+    first.network.discardBulkFrames(third.peer, Duration.ofMinutes(1).toNanos());
+    first.network.discardBulkFrames(second.peer, 0);
+    sendMebibytes(first, second, 1);
+    cluster.pollUntil(() -> second.frames.size() == 2 && third.frames.size() == 1);
+
+    assertThat(first.getCounter("frames_discarded")).isEqualTo(3);
+    assertThat(first.getCounter("queued_bytes")).isZero();
+  }
+
+  @Test
   void dropsFramesBeyondPeerLimitAndTotalLimit() {
     int frameBytes = MEBIBYTE + FrameDecoder.PREFIX_BYTES;
     cluster.bulkLimits = new QueueLimits(4L * frameBytes, 8L * frameBytes);

@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.node.block.BlockStoreModule;
+import org.baton.core.node.block.StaleFrames;
 import org.baton.core.node.durability.DurabilityModule;
 import org.baton.core.node.execution.BarrierBatcher;
 import org.baton.core.node.execution.DeliveryModule;
@@ -102,6 +103,8 @@ public final class NodeStack {
             FixedModule.NODE_MEMBERS,
             context -> {
               context.subscribe(Group.SERVICE, new StandbyLinks(context, network));
+              context.subscribe(
+                  Group.SERVICE, new StaleFrames(context, network, network::getLinkedNodes));
               return new NodeMembersModule(context, local, delegate, log);
             });
     stack.install(

@@ -51,6 +51,9 @@ public interface Network {
   /** Closes the connections to a peer and drops its queued frames. A later send reconnects. */
   void disconnect(Peer peer);
 
+  /** Drops the bulk frames that have been queued for a peer for over {@code maxAgeNanos}. */
+  void discardBulkFrames(Peer peer, long maxAgeNanos);
+
   ByteBufAllocator getAllocator();
 
   /** Receives the network's events. */

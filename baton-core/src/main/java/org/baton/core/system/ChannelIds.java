@@ -22,6 +22,7 @@ public final class ChannelIds {
   public static final int LINK_CHECKS = 21;
   public static final int LINK_PROBES = 22;
   public static final int TRANSIT_PROBES = 27;
+  public static final int SKIP_NOTICES = 28;
   public static final int HEARTBEATS = 30;
   public static final int RELAYED_BUNDLES = 31;
   public static final int RELAYED_LOG = 32;

@@ -1,6 +1,7 @@
 package org.baton.simulator.cost;
 
 import java.util.ArrayDeque;
+import java.util.Iterator;
 
 /**
  * One direction of a TCP connection. It has one segment on the links at a time, so the connections
@@ -10,7 +11,7 @@ final class Connection {
   static final long SEGMENT_BYTES = 32 << 10;
   static final long SOCKET_BUFFER_BYTES = 2 << 20;
 
-  private record Entry(long byteCount, Runnable onTransmitted) {}
+  private record Entry(long byteCount, long queuedNanos, Runnable onTransmitted) {}
 
   private final Hardware hardware;
   private final Host source;
@@ -40,7 +41,7 @@ final class Connection {
   void sendFrame(long byteCount, Runnable onTransmitted) {
     if (queuedBytes + byteCount <= maxQueuedBytes) {
       queuedBytes += byteCount;
-      queue.add(new Entry(byteCount, onTransmitted));
+      queue.add(new Entry(byteCount, hardware.world.getNanos(), onTransmitted));
       sendSegment();
     }
   }
@@ -51,6 +52,20 @@ final class Connection {
       queuedBytes -= queue.removeLast().byteCount();
     }
     sentBytes = Math.min(sentBytes, queuedBytes);
+  }
+
+  /** The frames in the sender's socket buffer stay. */
+  void discardOlderThan(long maxAgeNanos) {
+    long offset = -sentBytes;
+    for (Iterator<Entry> entries = queue.iterator(); entries.hasNext(); ) {
+      Entry entry = entries.next();
+      if (offset < SOCKET_BUFFER_BYTES) {
+        offset += entry.byteCount();
+      } else if (hardware.world.getNanos() - entry.queuedNanos() > maxAgeNanos) {
+        queuedBytes -= entry.byteCount();
+        entries.remove();
+      }
+    }
   }
 
   void addUnreadBytes(long change) {

@@ -129,6 +129,16 @@ final class HostedProcess implements ProcessCosts {
   }
 
   @Override
+  public void discardBulkFrames(Peer peer, long maxAgeNanos) {
+    HostedProcess listener = findListener(peer);
+    Connection connection =
+        listener == null ? null : connections.get(new Endpoint(listener, Priority.BULK));
+    if (connection != null) {
+      connection.discardOlderThan(maxAgeNanos);
+    }
+  }
+
+  @Override
   public void onProcessEnded() {
     connections.values().forEach(Connection::discardQueue);
   }

@@ -54,6 +54,8 @@ public interface ProcessCosts {
 
   default void closeConnections(Peer peer) {}
 
+  default void discardBulkFrames(Peer peer, long maxAgeNanos) {}
+
   default void onProcessEnded() {}
 
   /** Runs {@code action} once the disk has taken what the calling task wrote. */

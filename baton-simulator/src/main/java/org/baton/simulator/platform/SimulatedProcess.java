@@ -653,6 +653,12 @@ public final class SimulatedProcess implements Platform, Network {
     costs.closeConnections(peer);
   }
 
+  /** Without costs, a frame is in its socket at once. */
+  @Override
+  public void discardBulkFrames(Peer peer, long maxAgeNanos) {
+    costs.discardBulkFrames(peer, maxAgeNanos);
+  }
+
   @Override
   public void setStandbyPeers(List<Peer> peers) {
     standbyPeers = peers;

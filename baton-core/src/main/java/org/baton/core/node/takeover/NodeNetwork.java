@@ -72,6 +72,11 @@ public final class NodeNetwork implements Network {
   }
 
   @Override
+  public void discardBulkFrames(Peer node, long maxAgeNanos) {
+    network.discardBulkFrames(directory.getDelegate(node), maxAgeNanos);
+  }
+
+  @Override
   public ByteBufAllocator getAllocator() {
     return network.getAllocator();
   }
@@ -126,7 +131,7 @@ public final class NodeNetwork implements Network {
     }
   }
 
-  List<Peer> getLinkedNodes() {
+  public List<Peer> getLinkedNodes() {
     return linkedNodes;
   }
 
