@@ -41,6 +41,8 @@ public final class SendCredit {
   /** The last credit came directly from the leader, and not through the log. */
   private boolean isNodeLate;
 
+  private boolean isLeaseOverdue;
+
   /**
    * A demand reaches the leader, and returns in a credit, within about two further credits. Until
    * then the share does not reflect it, and all senders could spend the same spare window.
@@ -56,6 +58,14 @@ public final class SendCredit {
     reportedDemand = Math.min(lastDemand, demand);
     lastDemand = demand;
     accepted.releaseUpTo(credit.paceIndex());
+  }
+
+  /**
+   * While no majority answers, the queue does not grow. After the outage, every new message would
+   * wait behind it.
+   */
+  public void setLeaseOverdue(boolean isOverdue) {
+    isLeaseOverdue = isOverdue;
   }
 
   public Credit getCredit() {
@@ -138,7 +148,7 @@ public final class SendCredit {
   }
 
   public boolean isQueueFullWith(long addedCount, long addedCost) {
-    return queuedCost + addedCost >= credit.maxQueuedCost()
+    return (isLeaseOverdue || queuedCost + addedCost >= credit.maxQueuedCost())
         && queuedCount + addedCount >= MIN_QUEUED_COUNT;
   }
 

@@ -85,6 +85,10 @@ public final class DurableOutput implements DurabilityGate.Output {
     sendQueue.applyCredit(credit, releasedSequence);
   }
 
+  void setLeaseOverdue(boolean isOverdue) {
+    sendQueue.setLeaseOverdue(isOverdue);
+  }
+
   void setMajority(boolean hasMajority) {
     sendQueue.setMajority(hasMajority);
     status.setMajority(hasMajority);

@@ -34,6 +34,10 @@ public final class StreamConsumer {
   /** An admission shows a running majority, like a renewal of the lease. */
   private static final long INITIAL_LEASE_NANOS = TimingConfig.DEFAULT.getMajorityLeaseNanos();
 
+  /** No tolerated pause explains a lease with less than this left. */
+  private static final long OVERDUE_LEASE_NANOS =
+      INITIAL_LEASE_NANOS - TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
+
   private final Peer self;
   private final LongSupplier clock;
   private final DurableOutput output;
@@ -56,6 +60,7 @@ public final class StreamConsumer {
   private long maxSlotGapNanos;
   private long majorityDeadlineNanos;
   private boolean hasMajority;
+  private boolean isLeaseOverdue;
   private boolean isArchiving;
   private boolean hasUnpublishedState;
 
@@ -127,7 +132,12 @@ public final class StreamConsumer {
 
   /** The protocol thread may be within a batch of its own. */
   public synchronized void endBatchWithoutModules() {
-    boolean isLeaseValid = majorityDeadlineNanos - clock.getAsLong() > 0;
+    long leaseNanos = majorityDeadlineNanos - clock.getAsLong();
+    if (isLeaseOverdue != leaseNanos < OVERDUE_LEASE_NANOS) {
+      isLeaseOverdue = !isLeaseOverdue;
+      output.setLeaseOverdue(isLeaseOverdue);
+    }
+    boolean isLeaseValid = leaseNanos > 0;
     if (gate != null && isLeaseValid != hasMajority) {
       hasMajority = isLeaseValid;
       LOG.warn("{} has {} contact with a majority", self, hasMajority ? "regained" : "lost");

@@ -496,6 +496,12 @@ public final class SendQueue implements SendPort {
     notifyAll();
   }
 
+  /** See {@link SendCredit#setLeaseOverdue}. */
+  public synchronized void setLeaseOverdue(boolean isOverdue) {
+    credit.setLeaseOverdue(isOverdue);
+    notifyAll();
+  }
+
   public synchronized void setMajority(boolean value) {
     hasMajority = value;
     notifyAll();
