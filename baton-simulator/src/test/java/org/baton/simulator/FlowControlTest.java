@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.baton.api.Refusal;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
@@ -269,6 +271,66 @@ final class FlowControlTest {
           cluster.runFor(Duration.ofSeconds(24));
 
           assertThat(countDeliveries(cluster, sender, 5)).isGreaterThan(4500);
+        });
+  }
+
+  /** A message of 1 MiB takes 42 ms on a link, and three copies may precede a small one. */
+  @Test
+  void quietSenderDoesNotWaitBehindAQueueOfLargeMessages() {
+    Scripts.assertPasses(
+        1,
+        createSettings(4),
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster.getWorkload().stop();
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setConditions(new NetworkConditions(500_000, 0, 25_000_000, 0, 0, 0, true));
+          SimulatedMember quiet = cluster.listActive().get(1);
+          SimulatedMember large = cluster.listActive().getLast();
+          byte[] payload = cluster.getWorld().splitRandom().nextBytes(1 << 20);
+          List<Duration> latencies = new ArrayList<>();
+          for (int index = 0; index < 200; index++) {
+            large.send(payload);
+            large.send(payload);
+            long startNanos = cluster.getWorld().getNanos();
+            long sequence = quiet.send(new byte[100]);
+            while (quiet.getAcceptedSequence() < sequence) {
+              cluster.runFor(Duration.ofMillis(1));
+            }
+            latencies.add(Duration.ofNanos(cluster.getWorld().getNanos() - startNanos));
+            cluster.runFor(Duration.ofMillis(60));
+          }
+
+          assertThat(large.getAcceptedSequence()).isGreaterThan(80);
+          assertThat(latencies.subList(100, 200).stream().sorted().toList().get(50))
+              .isLessThan(Duration.ofMillis(126));
+        });
+  }
+
+  /** The lease lasts 3.5 s, and a new message would wait behind all that was queued in it. */
+  @Test
+  void queueStopsGrowingWhenNoMajorityAnswersForLongerThanAPause() {
+    Scripts.assertPasses(
+        1,
+        createSettings(4),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          SimulatedMember sender = members.getLast();
+          scheduleLoad(cluster, sender, 1, 4000, 10);
+          cluster.runFor(Duration.ofSeconds(1));
+          members.subList(0, 3).forEach(it -> cluster.getFaults().pause(it, Duration.ofSeconds(1)));
+          cluster.runFor(Duration.ofSeconds(3));
+          assertThat(sender.send(new byte[8])).as("the sequence after a pause").isGreaterThan(4000);
+
+          cluster.getFaults().partition(members.subList(0, 2), false, Duration.ofSeconds(5));
+          cluster.runFor(Duration.ofSeconds(2));
+          assertThat(sender.send(new byte[8])).isEqualTo(Refusal.BACKPRESSURE.code());
+          assertThat(members.getFirst().send(new byte[8])).as("a quiet sender").isPositive();
+
+          cluster.runFor(Duration.ofSeconds(4));
+          assertThat(sender.send(new byte[8])).as("the next sequence").isBetween(5000L, 6600L);
         });
   }
 

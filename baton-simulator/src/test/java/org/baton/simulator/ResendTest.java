@@ -42,11 +42,7 @@ final class ResendTest {
           network.setConditions(new NetworkConditions(10_000_000, 0, 125_000_000, 0, 0, 0, false));
           cluster.getWorkload().start(Workload.Settings.steady(1000));
           cluster.runFor(Duration.ofSeconds(2));
-          SimulatedMember sender =
-              cluster.listActive().stream()
-                  .filter(it -> it.getStatus().counters().get("blocks_written") == 0)
-                  .findFirst()
-                  .orElseThrow();
+          SimulatedMember sender = findNonWriter(cluster);
           var copyCount = new AtomicInteger();
           network.setInterceptor(
               frame ->
@@ -226,6 +222,13 @@ final class ResendTest {
         });
   }
 
+  private static SimulatedMember findNonWriter(Cluster cluster) {
+    return cluster.listActive().stream()
+        .filter(it -> it.getStatus().counters().get("blocks_written") == 0)
+        .findFirst()
+        .orElseThrow();
+  }
+
   private static void sendOverSlowLinks(Cluster cluster) {
     sendOverSlowLinks(cluster, Scripts.getLeader(cluster));
   }
@@ -241,6 +244,33 @@ final class ResendTest {
       cluster.runFor(Duration.ofMillis(30));
     }
     cluster.runFor(Duration.ofSeconds(30));
+  }
+
+  /** Each repeated batch lengthens the timeout, so one timeout for each writer would take long. */
+  @Test
+  void runsThatAreLostOnEveryWriterAreRepeatedAfterOneTimeout() {
+    Scripts.assertPasses(
+        12,
+        cluster -> {
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setConditions(new NetworkConditions(10_000_000, 0, 125_000_000, 0, 0, 0, false));
+          cluster.getWorkload().start(Workload.Settings.steady(1000));
+          cluster.runFor(Duration.ofSeconds(2));
+          SimulatedMember sender = findNonWriter(cluster);
+          network.setInterceptor(
+              frame -> frame.body().length > PAYLOAD_BYTES ? Scripts.dropFrame(frame) : frame);
+          var random = cluster.getWorld().splitRandom();
+          for (int index = 0; index < 24; index++) {
+            sender.send(random.nextBytes(PAYLOAD_BYTES));
+            cluster.runFor(Duration.ofMillis(2));
+          }
+          long sequence = sender.send(new byte[8]);
+          cluster.runFor(Duration.ofMillis(30));
+          network.setInterceptor(frame -> frame);
+
+          Scripts.awaitCondition(
+              cluster, () -> sender.getAcceptedSequence() >= sequence, Duration.ofMillis(600));
+        });
   }
 
   /** The other senders keep the lanes of the unreachable writers advancing. */

@@ -69,7 +69,7 @@ public interface Group {
      */
     default void onSkipped() {}
 
-    /** A view change dropped runs of this node's members that were cut, but not yet deliverable. */
+    /** A view change, or a lack of memory, dropped own runs that were cut but not deliverable. */
     default void onRunsDropped() {}
 
     /** Replaces {@link #onExecuted} for the slot that removes this member, which is its last. */

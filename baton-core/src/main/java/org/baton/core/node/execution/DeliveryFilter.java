@@ -218,12 +218,16 @@ final class DeliveryFilter {
 
   /** Tells whether {@link #enterEpoch} would drop a run of this sender. */
   boolean hasUnresolvedRuns(long senderId) {
-    Sender sender = senders.get(senderId);
-    return (sender != null && !sender.heldRuns.isEmpty())
+    return hasHeldRuns(senderId)
         || partlyOrderedBlocks.values().stream()
             .flatMapToLong(
                 source -> source.streamUnorderedRuns().mapToLong(source.block::getSenderId))
             .anyMatch(id -> id == senderId);
+  }
+
+  boolean hasHeldRuns(long senderId) {
+    Sender sender = senders.get(senderId);
+    return sender != null && !sender.heldRuns.isEmpty();
   }
 
   boolean isHeldBack(long senderId, long firstSequence) {

@@ -388,7 +388,11 @@ public final class DeliveryModule implements ProtocolModule, Group {
     if (cut.lastBlocks().isEmpty()) {
       if (sequence.isMemoryLimited()) {
         // They may occupy the memory that their predecessors wait for.
+        boolean dropsOwnRuns = members.listMemberIds().stream().anyMatch(filter::hasHeldRuns);
         filter.dropHeldRuns();
+        if (dropsOwnRuns) {
+          events.onRunsDropped();
+        }
       }
       return List.of();
     }

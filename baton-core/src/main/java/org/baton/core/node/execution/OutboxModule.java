@@ -325,8 +325,11 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
         .filter(sent -> sent.sequence > oldest.precedingSequence)
         .filter(sent -> Objects.equals(sent.batch.getWriter(), writer))
         .flatMap(sent -> sent.batch.getRuns().stream())
-        .anyMatch(
-            run -> isResolved(run) || group.isHeldBack(run.getSenderId(), run.getFirstSequence()));
+        .anyMatch(this::isInLog);
+  }
+
+  private boolean isInLog(SealedRun run) {
+    return isResolved(run) || group.isHeldBack(run.getSenderId(), run.getFirstSequence());
   }
 
   /** The runs in this node's own lane would only queue behind their first copies on its uplink. */
@@ -334,9 +337,11 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     resend(writer -> writer != null && !writer.equals(self) && newLeaves.contains(writer));
   }
 
-  /** {@code isWriterStalled} also repeats the batches that are in transit to the same writer. */
+  /**
+   * Every other batch follows once a probe shows it to be lost, because one timeout for each writer
+   * would add up. {@code isWriterStalled} also repeats those in transit to the same writer.
+   */
   private void resendOverdueBatches(SentBatch oldest, boolean isWriterStalled) {
-    boolean toAllWriters = timeout.precedesOutage(oldest.sequence);
     timeout.backOff();
     Peer overdueWriter = oldest.batch.getWriter();
     Consumer<Run> route = multicast::multicast;
@@ -346,13 +351,12 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       // After a second loss, use this node's own lane, which needs no multicast module.
       lastBypassedSequence = lastSequence;
       route = batch -> store.append(batch, self);
-      toAllWriters = true;
     }
     for (SentBatch sent : unorderedBatches) {
       boolean hasSameWriter = Objects.equals(sent.batch.getWriter(), overdueWriter);
       if (sent.equals(oldest) || (hasSameWriter && isWriterStalled)) {
         resendBatch(sent, route);
-      } else if (hasSameWriter || toAllWriters) {
+      } else {
         sent.pendingRoute = route;
       }
     }
@@ -433,10 +437,9 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     long pingTimeoutNanos = getPingTimeoutNanos();
     for (SentBatch sent : unorderedBatches) {
       Consumer<Run> route = sent.pendingRoute;
-      if (route == null || areRunsResolved(sent)) {
-        continue;
-      }
-      if (pollInTransit(sent, pingTimeoutNanos)) {
+      if (route == null || sent.batch.getRuns().stream().allMatch(this::isInLog)) {
+        sent.pendingRoute = null;
+      } else if (pollInTransit(sent, pingTimeoutNanos)) {
         isAnyInTransit = true;
       } else {
         resendBatch(sent, route);

@@ -67,18 +67,13 @@ final class ResendTimeout {
     waitedNanos +=
         Math.min(nowNanos - Math.max(previousNanos, oldest.sentNanos()), getBaseNanos() / 2);
     long maxNanos =
-        precedesOutage(oldest.lastSequence()) ? MAX_NANOS : Math.max(MAX_NANOS, latency.getNanos());
+        oldest.lastSequence() <= lastOutageSequence ? MAX_NANOS : Math.max(MAX_NANOS, latency.getNanos());
     return waitedNanos > Math.min(getBaseNanos() << backoffShift, maxNanos);
   }
 
   /** Returns the timeout without its backoff. */
   long getBaseNanos() {
     return Math.max(minNanos, LATENCY_FACTOR * Math.max(latency.getNanos(), lastLatencyNanos));
-  }
-
-  /** Tells whether a run may have been lost in an outage, whichever its writer. */
-  boolean precedesOutage(long sequence) {
-    return sequence <= lastOutageSequence;
   }
 
   void backOff() {

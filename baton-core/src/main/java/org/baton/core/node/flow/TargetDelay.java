@@ -39,6 +39,7 @@ final class TargetDelay {
   private long minNanos = Window.MIN_DELAY_NANOS;
   private long delayNanos = minNanos;
   private long lastEstimateNanos = delayNanos;
+  private int delaysPerPeriod = DELAYS_PER_FILLED_PERIOD;
   private long nanosUntilProbe;
 
   /** The highest rate of a filled window since the last probe, in cost per nanosecond. */
@@ -119,7 +120,7 @@ final class TargetDelay {
         long maxNanos = Math.max(delayNanos, MAX_UNPROBED_NANOS);
         applyEstimate(Math.min(HEADROOM_FACTOR * cycleNanos, maxNanos), window);
       }
-    } else if (measuredNanos >= DELAYS_PER_FILLED_PERIOD * delayNanos && releasedCost >= window) {
+    } else if (measuredNanos >= delaysPerPeriod * delayNanos && releasedCost >= window) {
       double rate = (double) releasedCost / measuredNanos;
       peakRate = Math.max(peakRate, rate);
       nanosUntilProbe -= measuredNanos;
@@ -143,7 +144,10 @@ final class TargetDelay {
         isProbing() && estimateNanos > 2 * delayNanos && 4 * cycleBeforeProbeNanos > 5 * delayNanos;
     long maxNanos = Math.max(lastEstimateNanos, isObvious ? 2 * cycleBeforeProbeNanos : delayNanos);
     long nanos = Math.max(Math.min(estimateNanos, maxNanos), minNanos);
-    boolean isSettled = 4 * nanos > 3 * delayNanos && 4 * estimateNanos <= 5 * delayNanos;
+    boolean isFalling = isProbing() && 4 * nanos <= 3 * delayNanos;
+    delaysPerPeriod = isFalling ? 1 : DELAYS_PER_FILLED_PERIOD;
+    // A long queue makes a probe cheap, and is worth shortening.
+    boolean isSettled = !isFalling && nanos < 2 * minNanos && 4 * estimateNanos <= 5 * delayNanos;
     nanosUntilProbe = isProbing() && isSettled ? PROBE_INTERVAL_NANOS : 0;
     delayNanos = nanos;
     lastEstimateNanos = estimateNanos;
