@@ -39,7 +39,8 @@ final class FrameQueue {
   }
 
   /** {@code owner} keeps the memory of {@code body} allocated. */
-  private record Frame(byte[] header, ByteBuffer body, @Nullable ByteBuf owner, int byteCount, long queuedNanos) {
+  private record Frame(
+      byte[] header, ByteBuffer body, @Nullable ByteBuf owner, int byteCount, long queuedNanos) {
     void release() {
       if (owner != null) {
         owner.release();

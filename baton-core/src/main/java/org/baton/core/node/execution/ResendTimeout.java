@@ -67,7 +67,9 @@ final class ResendTimeout {
     waitedNanos +=
         Math.min(nowNanos - Math.max(previousNanos, oldest.sentNanos()), getBaseNanos() / 2);
     long maxNanos =
-        oldest.lastSequence() <= lastOutageSequence ? MAX_NANOS : Math.max(MAX_NANOS, latency.getNanos());
+        oldest.lastSequence() <= lastOutageSequence
+            ? MAX_NANOS
+            : Math.max(MAX_NANOS, latency.getNanos());
     return waitedNanos > Math.min(getBaseNanos() << backoffShift, maxNanos);
   }
 
