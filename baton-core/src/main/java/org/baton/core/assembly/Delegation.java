@@ -160,9 +160,13 @@ final class Delegation {
         : TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
   }
 
-  /** Unpins the log of a member that has terminated. No turn may follow. */
+  /** Wakes the successor of a member that has terminated, and unpins the log. No turn follows. */
   void closeWriter() {
-    Optional.ofNullable(term).ifPresent(it -> it.log().getWriter().close());
+    Term current = term;
+    if (current != null) {
+      current.log().getWriter().resign();
+      current.log().getWriter().close();
+    }
   }
 
   /** Releases all blocks. The application must no longer be reading a slot. */

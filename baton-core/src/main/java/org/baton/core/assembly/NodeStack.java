@@ -143,6 +143,7 @@ public final class NodeStack {
         FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));
     recovery = new TakeoverLog(log, snapshots, liveness);
     store.setBlockLog(log);
+    network.setTermHandler(store::recordNewDelegate);
     services.abandonWhen(this::isDeposed);
     services.start();
   }

@@ -502,6 +502,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     repair.recordTakeover(lanes.values());
   }
 
+  /** Frames for {@code node} go to another member from now on. */
+  public void recordNewDelegate(Peer node) {
+    transit.recordNewDelegate(node);
+  }
+
   /** Frees every block. The store must receive no further calls. */
   public void close() {
     writer.close();
@@ -616,6 +621,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private void answerRepair(Peer source, ByteBuf bytes, SentCopies copies) {
     if (!copies.mayBeInTransit(
             source,
+            transit.getTermStartNanos(source),
             clock.getNanos(),
             sentNanos -> transit.pollWrittenPosition(source, sentNanos).isEmpty())
         && repair.tryReserveAnswer(source, bytes.readableBytes())) {

@@ -37,6 +37,7 @@ final class TransitTracker {
   private static final class Destination {
     ProbeAnswer lastAnswer = new ProbeAnswer(NEVER, 0);
     long lastProbeNanos = NEVER;
+    long termStartNanos = NEVER;
 
     /** When the first ping since the last pong was sent. */
     long unansweredSinceNanos = Long.MAX_VALUE;
@@ -63,6 +64,16 @@ final class TransitTracker {
             .filter(node -> !node.equals(roster.getSelf()))
             .limit(REFERENCE_NODE_COUNT)
             .toList();
+  }
+
+  void recordNewDelegate(Peer node) {
+    destinations.computeIfAbsent(node, _ -> new Destination()).termStartNanos = clock.getNanos();
+  }
+
+  /** Earlier frames to {@code node} have gone to a former delegate. */
+  long getTermStartNanos(Peer node) {
+    Destination destination = destinations.get(node);
+    return destination == null ? NEVER : destination.termStartNanos;
   }
 
   /**

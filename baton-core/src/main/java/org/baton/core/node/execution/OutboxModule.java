@@ -108,6 +108,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final ArrayDeque<SentBatch> unorderedBatches = new ArrayDeque<>();
 
   private boolean canSend;
+
+  /** Writes a successor's runs until it has a multicast module, which follows its whole backlog. */
+  private @Nullable Peer interimWriter;
+
   private Set<Long> departedIds = Set.of();
   private long multicastInstallationId;
   private long lastSequence;
@@ -192,7 +196,13 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       multicastInstallationId = installationId;
       consecutiveBypassCount = 0;
     }
-    canSend = newRoster.isVoter(self.id()) && members.isTermRecorded(state.membership());
+    boolean isTermRecorded = members.isTermRecorded(state.membership());
+    interimWriter =
+        newRoster.getCoordinators().reversed().stream()
+            .filter(node -> !isTermRecorded && !node.equals(self))
+            .findFirst()
+            .orElse(null);
+    canSend = newRoster.isVoter(self.id()) && (isTermRecorded || interimWriter != null);
     timeout.setMemberCount(newRoster.getMembers().size());
 
     scheduleSend();
@@ -221,6 +231,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       }
     }
     flushForSlot(slot.getSlotIndex());
+    if (interimWriter != null) {
+      // The slots of the backlog precede every batch.
+      return;
+    }
     boolean isOverdue = timeout.recordSlot(describeOldestBatch(), clock.getNanos());
     SentBatch oldest = unorderedBatches.peek();
     if (oldest == null) {
@@ -401,7 +415,11 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       unorderedBatches.add(new SentBatch(batch, ++lastSequence, clock.getNanos()));
       timeout.recordSent(lastSequence);
       lastBatchNanos = clock.getNanos();
-      multicast.multicast(batch);
+      if (interimWriter == null) {
+        multicast.multicast(batch);
+      } else {
+        store.append(batch, interimWriter);
+      }
     }
   }
 

@@ -35,7 +35,7 @@ final class RecoveryTrigger {
   private static final long NEVER = Long.MAX_VALUE / 2;
 
   /** A stall of this length only causes a probe, so it need not grow with the round trip. */
-  private static final long SUSPICION_NANOS = TimingConfig.DEFAULT.getResponseTimeoutNanos();
+  private static final long SUSPICION_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos();
 
   private enum Scope {
     WITNESSED_NODES,
@@ -59,6 +59,7 @@ final class RecoveryTrigger {
   private long majoritySinceNanos = NEVER;
   private long sealedSinceNanos = NEVER;
   private long lastProbeNanos;
+  private long lastMajorityProbeNanos;
 
   /** The last ordered message when this node last tried to open a round. */
   private long recoveryIndex = -1;
@@ -117,7 +118,7 @@ final class RecoveryTrigger {
     }
     long tickNanos = timing.getNanosUntilTick(clock.getNanos());
     if (scope == Scope.ALL_NODES) {
-      timer.schedule(tickNanos);
+      timer.schedule(stallNanos < SUSPICION_NANOS ? SUSPICION_NANOS - stallNanos : tickNanos);
       recoverIfStalled(progress, timing);
     } else {
       timer.schedule(Math.max(timing.getStallTimeoutNanos() - stallNanos, tickNanos));
@@ -176,7 +177,7 @@ final class RecoveryTrigger {
    * arrive much later by repair, although the statuses of other nodes have already shown them.
    */
   private long findProgressNanos(GroupLog.Progress progress) {
-    if (liveness.getUnansweredNanos(getRoster().getLeader()) < SUSPICION_NANOS) {
+    if (liveness.getUnansweredNanos(getRoster().getLeader()) < getGapTimeoutNanos()) {
       return progress.lastProgressNanos();
     }
     for (Status status : statuses.getFreshStatuses().values()) {
@@ -226,15 +227,28 @@ final class RecoveryTrigger {
         || (isOverdue && liveness.getSilenceNanos(responsible) > 0)) {
       return true;
     }
-    long recentNanos = clock.getNanos() - SUSPICION_NANOS;
-    if (transport.getLastHeardNanos(responsible) <= recentNanos) {
+    if (transport.getLastHeardNanos(responsible) > clock.getNanos() - SUSPICION_NANOS) {
+      return false;
+    }
+    long unansweredNanos = liveness.getUnansweredNanos(responsible);
+    if (unansweredNanos == 0 && isProbeDue(lastProbeNanos)) {
+      lastProbeNanos = clock.getNanos();
+      liveness.probeNow(List.of(responsible));
+    } else if (2 * unansweredNanos >= getGapTimeoutNanos()
+        && liveness.getSilenceNanos(responsible) == 0
+        && isProbeDue(lastMajorityProbeNanos)) {
+      // The answers arrive before the first probe is overdue.
+      lastMajorityProbeNanos = clock.getNanos();
+      liveness.probeNow(getRoster().getMembers());
+    }
+    if (unansweredNanos > 0) {
       timer.schedule(2 * timing.getBatchDelayNanos());
-      if (clock.getNanos() - lastProbeNanos > timing.getResponseTimeoutNanos()) {
-        lastProbeNanos = clock.getNanos();
-        liveness.probeNow(isOverdue ? getRoster().getMembers() : List.of(responsible));
-      }
     }
     return false;
+  }
+
+  private boolean isProbeDue(long previousNanos) {
+    return clock.getNanos() - previousNanos > liveness.getTiming().getResponseTimeoutNanos();
   }
 
   /** A node without a link to this one is not yet silent, but must not become a standby. */

@@ -87,7 +87,8 @@ final class RolePolicy {
   /** {@code failedIds} are the nodes on which a module has stopped. */
   void changeRoles(GroupState state, Roster roster, Set<Long> failedIds) {
     long epoch = state.getEpoch();
-    Set<Long> ineligibleIds = addDrainedNodes(failedIds, state.settings().drainedHosts(), roster);
+    Set<Long> ineligibleIds = new LinkedHashSet<>(failedIds);
+    DrainedNodes.listNodes(state, roster, statuses).forEach(it -> ineligibleIds.add(it.id()));
     List<Peer> slowNodes = responses.listSlowNodes();
     List<Long> demotedIds =
         Stream.of(
@@ -116,21 +117,6 @@ final class RolePolicy {
       roleChange.submit(
           new Command.ChangeRoles(epoch, roster.getSelf().id(), demotedIds, restoredIds));
     }
-  }
-
-  /** Drained nodes take roles again while no other node is eligible. */
-  private static Set<Long> addDrainedNodes(Set<Long> nodeIds, List<String> hosts, Roster roster) {
-    if (hosts.isEmpty()
-        || roster.getVoters().stream()
-            .filter(roster::isEligible)
-            .allMatch(it -> hosts.contains(it.host()))) {
-      return nodeIds;
-    }
-    Set<Long> allIds = new LinkedHashSet<>(nodeIds);
-    roster.getVoters().stream()
-        .filter(it -> hosts.contains(it.host()))
-        .forEach(it -> allIds.add(it.id()));
-    return allIds;
   }
 
   /** A slow standby is demoted in any case, because it would succeed the leader. */

@@ -60,6 +60,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   private long epoch;
   private long durableEpoch;
   private long rosterChangeNanos;
+  private long predecessorId;
 
   /** As of the last renewal of the lease. */
   private Map<Long, Long> silences = Map.of();
@@ -107,6 +108,9 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
 
   @Override
   public void onState(GroupState state, Roster newRoster) {
+    if (roster == null) {
+      predecessorId = state.membership().findNode(self.id()).orElseThrow().delegate().id();
+    }
     if (newRoster != roster) {
       roster = newRoster;
       epoch = state.getEpoch();
@@ -260,9 +264,16 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   @Override
   public List<Removal> listFailedFollowers() {
     var timing = new EvictionTiming(getMinRoundTripNanos());
-    return followers.listFailedFollowers(
-        id ->
-            timing.getEvictionGapNanos(detector.getEvictionTimeoutNanos(detector.isSuspected(id))));
+    List<Removal> removals =
+        followers.listFailedFollowers(
+            id ->
+                timing.getEvictionGapNanos(
+                    detector.getEvictionTimeoutNanos(detector.isSuspected(id))));
+    // A view change during the catch-up would drop the runs that wait for a lost one.
+    if (clock.getNanos() < getTiming().getGracePeriodNanos()) {
+      removals.removeIf(removal -> removal.memberId() == predecessorId);
+    }
+    return removals;
   }
 
   /** A node that has sent no frame to this one may still be opening its connection. */

@@ -38,11 +38,12 @@ public final class SentCopies {
 
   /**
    * {@code isQueued} tells whether a frame that was sent to {@code destination} at a given time may
-   * still be queued.
+   * still be queued. Those up to {@code lostUntilNanos} are lost.
    */
-  public boolean mayBeInTransit(Peer destination, long nowNanos, LongPredicate isQueued) {
+  public boolean mayBeInTransit(
+      Peer destination, long lostUntilNanos, long nowNanos, LongPredicate isQueued) {
     for (Copy copy : copies.reversed()) {
-      if (copy.destinations().contains(destination)) {
+      if (copy.sentNanos() > lostUntilNanos && copy.destinations().contains(destination)) {
         return ((byteCount >= MIN_PROBED_BYTES || wasRepeatedTo(destination))
                 && isQueued.test(copy.sentNanos()))
             || nowNanos - copy.sentNanos() < byteCount * TRANSIT_NANOS_PER_BYTE;

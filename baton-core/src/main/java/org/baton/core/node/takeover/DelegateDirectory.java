@@ -1,5 +1,7 @@
 package org.baton.core.node.takeover;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.LongObjectHashMap;
@@ -22,6 +24,13 @@ final class DelegateDirectory {
   private final Map<Long, Node> nodes = new HashMap<>();
   private final LongObjectHashMap<Peer> members = new LongObjectHashMap<>();
 
+  private Consumer<Peer> termHandler = _ -> {};
+
+  /** {@code handler} receives each node whose known delegate changes. */
+  void setTermHandler(Consumer<Peer> handler) {
+    termHandler = handler;
+  }
+
   /** A recorded delegate may only substitute for a departed one, so it needs a higher term. */
   void updateMembership(Membership newMembership) {
     members.clear();
@@ -31,7 +40,7 @@ final class DelegateDirectory {
       nodes.put(node.id(), node);
       DelegateAddress known = addresses.get(node.id());
       if (known == null || node.term() > known.term()) {
-        addresses.put(node.id(), new DelegateAddress(node.id(), node.term(), node.delegate()));
+        putAddress(new DelegateAddress(node.id(), node.term(), node.delegate()), known);
       }
     }
     if (addresses.size() > MAX_ADDRESS_COUNT) {
@@ -42,7 +51,14 @@ final class DelegateDirectory {
   void recordSender(DelegateAddress sender) {
     DelegateAddress known = addresses.get(sender.nodeId());
     if (known == null || sender.term() >= known.term()) {
-      addresses.put(sender.nodeId(), sender);
+      putAddress(sender, known);
+    }
+  }
+
+  private void putAddress(DelegateAddress address, @Nullable DelegateAddress known) {
+    addresses.put(address.nodeId(), address);
+    if (known != null && address.term() > known.term()) {
+      termHandler.accept(address.toNodePeer());
     }
   }
 

@@ -1,5 +1,6 @@
 package org.baton.core.node.takeover;
 
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
@@ -93,6 +94,11 @@ public final class NodeNetwork implements Network {
       network.flush();
       discardPendingFrames();
     }
+  }
+
+  /** See {@link DelegateDirectory#setTermHandler}. */
+  public void setTermHandler(Consumer<Peer> handler) {
+    directory.setTermHandler(handler);
   }
 
   public void discardPendingFrames() {

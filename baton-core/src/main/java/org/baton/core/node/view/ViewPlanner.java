@@ -1,5 +1,6 @@
 package org.baton.core.node.view;
 
+import org.baton.core.node.failover.DrainedNodes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -112,7 +113,10 @@ final class ViewPlanner {
     if (!removals.isEmpty() && awaitsPreparedRemoval(state, roster, removals.keySet())) {
       return;
     }
-    addLeaves(membership, leaves, removals);
+    if (!leaves.isEmpty()
+        && DrainedNodes.listNodes(state, roster, statuses).stream().noneMatch(roster::isEligible)) {
+      addLeaves(membership, leaves, removals);
+    }
     var change =
         new Command.ChangeView(
             state.getEpoch(),

@@ -1,0 +1,37 @@
+package org.baton.core.node.failover;
+
+import java.util.List;
+import org.baton.api.Peer;
+import org.baton.core.service.ObservedMember;
+import org.baton.core.service.Statuses;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Node;
+import org.baton.spi.Roster;
+
+/**
+ * Finds the running nodes that must hand over their roles: those on a drained host, and those whose
+ * delegate is leaving. No other node then waits for their departure or their takeover.
+ */
+public final class DrainedNodes {
+  private DrainedNodes() {}
+
+  /** They take roles again while no other node is eligible. */
+  public static List<Peer> listNodes(GroupState state, Roster roster, Statuses statuses) {
+    List<Peer> drained =
+        state.membership().nodes().stream()
+            .filter(node -> node.voting() && isDrained(node, state, statuses))
+            .map(Node::toPeer)
+            .toList();
+    return roster.getVoters().stream().filter(roster::isEligible).allMatch(drained::contains)
+        ? List.of()
+        : drained;
+  }
+
+  private static boolean isDrained(Node node, GroupState state, Statuses statuses) {
+    return state.settings().drainedHosts().contains(node.delegate().host())
+        || statuses
+            .findFreshReport(node.delegate().id())
+            .filter(ObservedMember::isLeaving)
+            .isPresent();
+  }
+}
