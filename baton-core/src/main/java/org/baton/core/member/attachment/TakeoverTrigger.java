@@ -50,6 +50,9 @@ public final class TakeoverTrigger {
   private long term;
   private long termStartNanos;
 
+  /** The holder of {@link #term}, which may have resigned since, or 0 if it was not seen. */
+  private long holderId;
+
   /** The least silence that deposes a living delegate. */
   private long backoffNanos;
 
@@ -76,6 +79,9 @@ public final class TakeoverTrigger {
     long elapsedNanos = nowNanos - lastPollNanos;
     lastPollNanos = nowNanos;
     NodeState state = memory.getState();
+    if (state.delegateId() != 0 || state.term() != term) {
+      holderId = state.delegateId();
+    }
     updateBackoff(state.term(), nowNanos);
     if (elapsedNanos >= MIN_STOP_NANOS) {
       keepsStopping = nowNanos - elapsedNanos - resumeNanos < TAKEOVER_TIMEOUT_NANOS;
@@ -94,7 +100,7 @@ public final class TakeoverTrigger {
       return isStandby ? POLL_INTERVAL_NANOS : Long.MAX_VALUE;
     }
     // A delegate that has resigned comes last, as a deposed one does.
-    long delegateId = state.delegateId() == 0 ? latest.delegate().id() : state.delegateId();
+    long delegateId = holderId == 0 ? latest.delegate().id() : holderId;
     long rank =
         latest.listSuccessorIds(delegateId).stream()
             .takeWhile(memberId -> memberId != selfId)

@@ -1,5 +1,6 @@
 package org.baton.core.node.execution;
 
+import java.util.HashSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -99,6 +100,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final NodeMembers members;
   private final Timer timer;
   private final Timer pollTimer;
+  private final Timer leafTimer;
+  private final Set<Peer> newLeaves = new HashSet<>();
   private final Backoff pollBackoff = new Backoff(TimingConfig.DEFAULT.getTickIntervalNanos());
   private final BatchInterval interval;
   private final Counters.Counter resentRuns;
@@ -138,9 +141,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     this.members = context.require(NodeMembers.SERVICE);
     this.timer = new Timer(context, this::sendRuns);
     this.pollTimer = new Timer(context, this::resendLostBatches);
+    this.leafTimer = new Timer(context, this::resendAroundLeaves);
     this.resentRuns = local.counters().register("runs_resent");
     context.subscribe(Group.SERVICE, this);
-    context.subscribe(Leaves.SERVICE, (_, newLeaves) -> resendAroundLeaves(newLeaves));
+    context.subscribe(Leaves.SERVICE, (_, leaves) -> onNewLeaves(leaves));
     context.subscribe(SlotExchange.SERVICE, new SlotEvents());
     context.provide(Outbox.SERVICE, this);
   }
@@ -343,9 +347,17 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
             run -> isResolved(run) || group.isHeldBack(run.getSenderId(), run.getFirstSequence()));
   }
 
+  /** A queued request may still send a batch to one of them, so the resend waits for it. */
+  private void onNewLeaves(List<Peer> leaves) {
+    if (newLeaves.addAll(leaves)) {
+      leafTimer.schedule(0);
+    }
+  }
+
   /** The runs in this node's own lane would only queue behind their first copies on its uplink. */
-  private void resendAroundLeaves(List<Peer> newLeaves) {
+  private void resendAroundLeaves() {
     resend(writer -> writer != null && !writer.equals(self) && newLeaves.contains(writer));
+    newLeaves.clear();
   }
 
   /** {@code isWriterStalled} also repeats the batches that are in transit to the same writer. */

@@ -35,7 +35,7 @@ final class RecoveryTrigger {
   private static final long NEVER = Long.MAX_VALUE / 2;
 
   /** A stall of this length only causes a probe, so it need not grow with the round trip. */
-  private static final long SUSPICION_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos();
+  private static final long SUSPICION_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos() / 2;
 
   private enum Scope {
     WITNESSED_NODES,

@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class BlockRepair {
   private static final int WINDOW_BYTES = 1 << 20;
   private static final int MAX_REQUESTS_PER_LANE = 16;
+
+  /** A successor's turns are long, and it needs every block that it requests. */
+  private static final int TAKEOVER_WINDOW_FACTOR = 4;
+
   private static final int MAX_SCAN_LENGTH = 1024;
 
   /** More gaps than this indicate congestion, which requests to a common source would worsen. */
@@ -181,7 +185,7 @@ public final class BlockRepair {
     }
     Gap gap = gaps.get(lane.getWriterId());
     if (gap != null && gap.requestedSequences.remove(sequence)) {
-      if (gap.requestedSequences.size() <= getRequestLimit() / 2) {
+      if (gap.requestedSequences.size() <= getRequestLimit(gap) / 2) {
         requestOverdueBlocks(gap, source);
       }
       if (gap.requestedSequences.isEmpty()) {
@@ -244,7 +248,7 @@ public final class BlockRepair {
     long lastSequence = Math.min(gap.overdueSequence, lane.getHeldPosition() + MAX_SCAN_LENGTH);
     List<Long> sequences = new ArrayList<>();
     for (long sequence = lane.getHeldPosition() + 1;
-        sequence <= lastSequence && gap.requestedSequences.size() < getRequestLimit();
+        sequence <= lastSequence && gap.requestedSequences.size() < getRequestLimit(gap);
         sequence++) {
       if (lane.isMissing(sequence) && gap.requestedSequences.add(sequence)) {
         sequences.add(sequence);
@@ -256,8 +260,9 @@ public final class BlockRepair {
   }
 
   /** Returns one lane's share of the window. */
-  private int getRequestLimit() {
+  private int getRequestLimit(Gap gap) {
     int windowBlocks = WINDOW_BYTES / Math.max(meanBlockBytes, 1);
-    return Math.clamp(windowBlocks / gaps.size(), 1, MAX_REQUESTS_PER_LANE);
+    return (isInterrupted(gap) ? TAKEOVER_WINDOW_FACTOR : 1)
+        * Math.clamp(windowBlocks / gaps.size(), 1, MAX_REQUESTS_PER_LANE);
   }
 }
