@@ -2,6 +2,7 @@ package org.baton.api;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -50,6 +51,31 @@ public interface Member extends AutoCloseable {
    * Refusal#BACKPRESSURE}. Returns false if {@code timeout} elapses first.
    */
   boolean awaitCapacity(int payloadBytes, Duration timeout) throws InterruptedException;
+
+  /**
+   * Makes this member the owner of {@code name}, and fences its earlier owner. The future completes
+   * once that is durable, and no further message of an earlier owner can be delivered. It fails
+   * with a {@link NameException}.
+   *
+   * @throws IllegalArgumentException unless {@code name} has 1 to {@link
+   *     NamedSender#MAX_NAME_BYTES} bytes of UTF-8, and no control character
+   */
+  CompletableFuture<NamedSender> openSender(String name);
+
+  /** Returns the last accepted number of each name in the group, sorted by name. */
+  Map<String, Long> getSenderNames();
+
+  /**
+   * Completes once the application has received every message and tick that any member had accepted
+   * or delivered before this call. A read of its state that follows is linearizable. The barrier
+   * multicasts no message, writes to no disk, and depends on no clock.
+   *
+   * <p>The result is the index of the last message that the application has received. The future
+   * fails with a {@link ReadBarrierException} if the member has not joined, has no majority, or
+   * terminates. Concurrent calls may share it, so a caller cannot complete or cancel it. A callback
+   * must not wait for it.
+   */
+  CompletableFuture<Long> readBarrier();
 
   /** Resolves a {@link SendResult.Unknown} of an earlier incarnation. */
   Resolution resolve(MessageId id);

@@ -20,6 +20,7 @@ import org.baton.protocols.Rosters;
 import org.baton.runtime.BatonRuntime;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.service.BlockId;
+import org.baton.subscriber.SubscriberClient;
 import org.baton.testing.RecordedLevels;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -44,7 +45,12 @@ class SchemaTest {
   @BeforeAll
   static void findUses() throws Exception {
     for (Class<?> anchor :
-        List.of(ModuleFactory.class, Rosters.class, Block.class, BatonRuntime.class)) {
+        List.of(
+            ModuleFactory.class,
+            Rosters.class,
+            Block.class,
+            SubscriberClient.class,
+            BatonRuntime.class)) {
       USES.addAll(CodecUse.findUses(anchor));
     }
   }

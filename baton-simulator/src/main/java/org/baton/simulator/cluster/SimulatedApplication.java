@@ -3,10 +3,12 @@ package org.baton.simulator.cluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
@@ -34,6 +36,8 @@ public final class SimulatedApplication implements Application {
   private @Nullable Termination termination;
   private Consumer<Message> messageObserver = _ -> {};
   private long lastIndex;
+  private long timestampMicros;
+  private long tickCount;
   private long messageCostNanos;
   private boolean failsSnapshots;
   private long maxLatencyNanos;
@@ -79,6 +83,15 @@ public final class SimulatedApplication implements Application {
     return lastIndex;
   }
 
+  /** Returns the timestamp of the last message or tick. */
+  public long getTimestampMicros() {
+    return timestampMicros;
+  }
+
+  public long getTickCount() {
+    return tickCount;
+  }
+
   /** Returns the longest time from send to delivery since the previous call. */
   public long takeMaxLatencyNanos() {
     long latencyNanos = maxLatencyNanos;
@@ -110,6 +123,7 @@ public final class SimulatedApplication implements Application {
   public void onMessage(Message message) {
     messageObserver.accept(message);
     lastIndex = message.index();
+    timestampMicros = message.timestampMicros();
     cluster.getWorld().getTrace().updateHash(message.sender().id() + 31 * lastIndex);
     member.getProcess().chargeDelivery();
     member.getProcess().getDeliveryExecutor().consumeTime(messageCostNanos);
@@ -151,6 +165,18 @@ public final class SimulatedApplication implements Application {
     roles = newRoles;
     cluster.print(member, roles);
     cluster.reportMilestone(Milestone.ROLES_CHANGED, member);
+  }
+
+  @Override
+  public void onTick(long micros) {
+    timestampMicros = micros;
+    tickCount++;
+    cluster.getTotals().add("callbacks", "ticks", 1);
+  }
+
+  @Override
+  public Optional<Duration> getTickInterval() {
+    return cluster.getTickInterval();
   }
 
   @Override

@@ -120,6 +120,14 @@ final class PowerLossScripts {
     startNodes(List.of());
   }
 
+  /** All wall clocks step back while the power is off. */
+  void restartWithSlowClocks() {
+    losePower();
+    archives.forEach(it -> cluster.getWorld().setClockError(it.getSelf().host(), -2_000_000));
+    startNodes(List.of());
+    cluster.runFor(TIMEOUT);
+  }
+
   private long getDeliveredIndex() {
     return cluster.getMembers().stream()
         .mapToLong(it -> it.getApplication().getLastIndex())

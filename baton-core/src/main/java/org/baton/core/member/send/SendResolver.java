@@ -1,7 +1,6 @@
 package org.baton.core.member.send;
 
 import java.util.LinkedHashMap;
-import java.util.OptionalLong;
 import org.baton.api.Departure;
 import org.baton.api.Member;
 import org.baton.api.MessageId;
@@ -23,8 +22,11 @@ public final class SendResolver {
   private final LinkedHashMap<Long, Long> barriersBySenderId = new LinkedHashMap<>();
   private @Nullable Membership executedMembership;
   private @Nullable Membership finalMembership;
-  private long requestedBarrier;
-  private long executedBarrier;
+  private final BarrierSequence barriers;
+
+  public SendResolver(BarrierSequence barriers) {
+    this.barriers = barriers;
+  }
 
   public synchronized void setExecutedMembership(Membership membership) {
     executedMembership = membership;
@@ -33,17 +35,6 @@ public final class SendResolver {
   /** No crash can change the departures of {@code membership}. */
   public synchronized void setFinalMembership(Membership membership) {
     finalMembership = membership;
-  }
-
-  public synchronized void recordBarrier(long sequence) {
-    executedBarrier = Math.max(executedBarrier, sequence);
-  }
-
-  /** Returns the sequence of the barrier that this member must submit. */
-  public synchronized OptionalLong findPendingBarrier() {
-    return requestedBarrier > executedBarrier
-        ? OptionalLong.of(requestedBarrier)
-        : OptionalLong.empty();
   }
 
   public synchronized Resolution resolve(MessageId id) {
@@ -60,10 +51,11 @@ public final class SendResolver {
         || executedMembership.findDeparture(id.senderId()).isPresent()) {
       return Resolution.PENDING;
     }
-    long barrier = barriersBySenderId.computeIfAbsent(id.senderId(), _ -> ++requestedBarrier);
+    long barrier =
+        barriersBySenderId.computeIfAbsent(id.senderId(), _ -> barriers.requestBarrier());
     if (barriersBySenderId.size() > MAX_UNKNOWN_SENDERS) {
       barriersBySenderId.pollFirstEntry();
     }
-    return barrier <= executedBarrier ? Resolution.SENDER_UNKNOWN : Resolution.PENDING;
+    return barriers.isConfirmed(barrier) ? Resolution.SENDER_UNKNOWN : Resolution.PENDING;
   }
 }
