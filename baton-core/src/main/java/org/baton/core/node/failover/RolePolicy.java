@@ -32,7 +32,7 @@ final class RolePolicy {
   /** The others take over the work of slow nodes, so one voter in this many can be demoted. */
   private static final int VOTERS_PER_SLOW_NODE = 3;
 
-  private static final long MIN_TERM_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
+  private static final long MIN_TERM_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
   private final Clock clock;
   private final PeerLiveness liveness;
@@ -42,7 +42,7 @@ final class RolePolicy {
   private final RepeatedCommand roleChange;
 
   /** If the leader's own work makes each leader slow, each is replaced later than the last. */
-  private final Backoff termBackoff = new Backoff(64 * MIN_TERM_NANOS);
+  private final Backoff termBackoff = new Backoff(128 * MIN_TERM_NANOS);
 
   private long rosterChangedNanos;
   private long leaderId;
