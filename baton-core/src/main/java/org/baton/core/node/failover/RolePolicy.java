@@ -71,12 +71,12 @@ final class RolePolicy {
     }
   }
 
-  /** A slow standby is demoted with the leader, so that a fast one succeeds it. */
+  /** A slow or starved standby is demoted with the leader, so that a fast one succeeds it. */
   void replaceSlowLeader(long epoch, Roster roster) {
     if (responses.isLeaderSlow() && clock.getNanos() - leaderSinceNanos >= minTermNanos) {
       List<Long> demotedIds =
-          responses.listSlowNodes().stream()
-              .filter(roster.getCoordinators()::contains)
+          roster.getCoordinators().stream()
+              .filter(it -> responses.listSlowNodes().contains(it) || responses.hasLateTimers(it))
               .map(Peer::id)
               .toList();
       roleChange.submit(
