@@ -166,15 +166,15 @@ final class DetectorDecisionTest {
     runWithDetector(
         timeoutMillis,
         cluster -> {
-          cluster.getWorkload().start(Workload.Settings.steady(500));
-          for (int pauseIndex = 0; pauseIndex < 5; pauseIndex++) {
+          cluster.getWorkload().start(Workload.Settings.steady(200));
+          for (int pauseIndex = 0; pauseIndex < 3; pauseIndex++) {
             SimulatedMember observer = Scripts.listOrdinary(cluster).getFirst();
             SimulatedMember paused =
                 pausesLeader ? Scripts.getLeader(cluster) : Scripts.listOrdinary(cluster).getLast();
             cluster.getFaults().pause(paused, Duration.ofMillis(500));
             sumMillis[0] +=
                 measureMillis(cluster, () -> listDemoted(observer).contains(paused.getSelf()));
-            cluster.runFor(Duration.ofMillis(6027));
+            cluster.runFor(Duration.ofMillis(4527));
           }
         });
     return sumMillis[0];

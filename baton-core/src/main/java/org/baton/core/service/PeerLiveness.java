@@ -30,6 +30,9 @@ public interface PeerLiveness {
    */
   void verifySuspicion(Peer node);
 
+  /** Tells whether {@code node} has sent nothing since {@link #verifySuspicion} has probed it. */
+  boolean isSuspected(Peer node);
+
   /** Returns the timeouts for the current round trip. */
   TimingConfig getTiming();
 

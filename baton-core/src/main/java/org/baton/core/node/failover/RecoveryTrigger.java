@@ -222,9 +222,9 @@ final class RecoveryTrigger {
    * answered a later one. Sends those probes if the periodic ones would come later.
    */
   private boolean verifyFailure(Peer responsible, TimingConfig timing) {
-    boolean isOverdue = liveness.isOverdue(responsible);
-    if (liveness.listSilentNodes().contains(responsible)
-        || (isOverdue && liveness.getSilenceNanos(responsible) > 0)) {
+    if (liveness.isDown(responsible)
+        || (liveness.getSilenceNanos(responsible) > 0
+            && (liveness.isOverdue(responsible) || liveness.isSuspected(responsible)))) {
       return true;
     }
     if (transport.getLastHeardNanos(responsible) > clock.getNanos() - SUSPICION_NANOS) {

@@ -171,6 +171,11 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   }
 
   @Override
+  public boolean isSuspected(Peer node) {
+    return isUnheardSinceSuspicion(table.getState(node));
+  }
+
+  @Override
   public TimingConfig getTiming() {
     return table.getTiming();
   }
