@@ -40,6 +40,7 @@ public final class SimulatedApplication implements Application {
   private long tickCount;
   private long messageCostNanos;
   private boolean failsSnapshots;
+  private boolean isSavingState;
   private long maxLatencyNanos;
   private long joinNanos = Long.MAX_VALUE;
 
@@ -104,6 +105,14 @@ public final class SimulatedApplication implements Application {
     return termination != null
         && termination.cause() == Termination.Cause.FAILED
         && !termination.detail().matches("\\d+ snapshot requests failed.*" + SNAPSHOT_FAILURE);
+  }
+
+  /** Returns the snapshot of {@code recorder}, which wraps this application, without any fault. */
+  byte[] saveState(Application recorder) {
+    isSavingState = true;
+    byte[] state = SimulatedReader.saveState(recorder);
+    isSavingState = false;
+    return state;
   }
 
   public void setFailsSnapshots(boolean value) {
@@ -187,20 +196,22 @@ public final class SimulatedApplication implements Application {
 
   @Override
   public Snapshot takeSnapshot() {
-    if (failsSnapshots) {
+    if (failsSnapshots && !isSavingState) {
       throw new IllegalStateException(SNAPSHOT_FAILURE);
     }
     long index = lastIndex;
-    cluster.print(member, "takes a snapshot at index " + index);
-    cluster.reportMilestone(Milestone.SNAPSHOT_TAKEN, member);
-    return output -> output.write(createState(index));
+    if (!isSavingState) {
+      cluster.print(member, "takes a snapshot at index " + index);
+      cluster.reportMilestone(Milestone.SNAPSHOT_TAKEN, member);
+    }
+    return output -> output.write(createState(cluster, index));
   }
 
   @Override
   public void restore(long index, InputStream snapshot) throws IOException {
     lastIndex = index;
     cluster.print(member, "restores a snapshot at index " + index);
-    if (!Arrays.equals(snapshot.readAllBytes(), createState(index))) {
+    if (!Arrays.equals(snapshot.readAllBytes(), createState(cluster, index))) {
       cluster.reportViolation(
           Invariant.REJOIN_AS_NEW_MEMBER.getKey(),
           member + " restored bytes that are not the state at index " + index);
@@ -215,7 +226,7 @@ public final class SimulatedApplication implements Application {
     cluster.onTerminated(member, cause);
   }
 
-  private byte[] createState(long index) {
+  static byte[] createState(Cluster cluster, long index) {
     return new SeededRandom(index).nextBytes(cluster.getSettings().snapshotBytes());
   }
 }

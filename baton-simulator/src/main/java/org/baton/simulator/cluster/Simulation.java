@@ -104,6 +104,9 @@ public final class Simulation {
     cluster.getFaults().liftAll();
     ProgressCheck.Ending ending = progress.demandProgress();
     cluster.getTotals().add("runs", ending.name(), 1);
+    if (ending == ProgressCheck.Ending.CONVERGED) {
+      cluster.getReaders().demandProgress();
+    }
     cluster.listRunning().forEach(SimulatedMember::finishHistory);
     // The checker cannot foresee an eviction, so it would expect progress.
     historyCheck =

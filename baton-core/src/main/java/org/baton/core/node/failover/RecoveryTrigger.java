@@ -218,13 +218,11 @@ final class RecoveryTrigger {
   }
 
   /**
-   * Tells whether the node that the log waits for has ignored a probe, although a majority has
-   * answered a later one. Sends those probes if the periodic ones would come later.
+   * Tells whether the node that the log waits for {@link #hasFailed}. Sends the probes for that if
+   * the periodic ones would come later.
    */
   private boolean verifyFailure(Peer responsible, TimingConfig timing) {
-    if (liveness.isDown(responsible)
-        || (liveness.getSilenceNanos(responsible) > 0
-            && (liveness.isOverdue(responsible) || liveness.isSuspected(responsible)))) {
+    if (hasFailed(responsible)) {
       return true;
     }
     if (transport.getLastHeardNanos(responsible) > clock.getNanos() - SUSPICION_NANOS) {
@@ -263,7 +261,14 @@ final class RecoveryTrigger {
   }
 
   private boolean isAnswering(Peer node) {
-    return liveness.isResponsive(node) && !liveness.isOverdue(node);
+    return liveness.isResponsive(node) && !liveness.isOverdue(node) && !hasFailed(node);
+  }
+
+  /** It has ignored a probe, although a majority has answered a later one. */
+  private boolean hasFailed(Peer node) {
+    return liveness.isDown(node)
+        || (liveness.getSilenceNanos(node) > 0
+            && (liveness.isOverdue(node) || liveness.isSuspected(node)));
   }
 
   private long getGapTimeoutNanos() {
