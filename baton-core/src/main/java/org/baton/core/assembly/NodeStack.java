@@ -154,11 +154,8 @@ public final class NodeStack {
         FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));
     recovery = new TakeoverLog(log, snapshots, liveness);
     store.setBlockLog(log);
-<<<<<<< HEAD
     network.setTermHandler(store::recordNewDelegate);
-=======
     store.setObserver(replacement.getComparer().getLiveMeter());
->>>>>>> main
     services.abandonWhen(this::isDeposed);
     services.start();
   }
