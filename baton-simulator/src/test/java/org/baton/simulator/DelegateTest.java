@@ -346,6 +346,10 @@ final class DelegateTest {
     cluster.forbidEvictions();
     cluster.getWorkload().start(Workload.Settings.steady(1000));
     cluster.runFor(Duration.ofMillis(300));
+    // A message that the delegate has queued itself would wait for the end of its pause.
+    while (stop == Stop.PAUSE && delegate.getAcceptedSequence() < delegate.getSentSequence()) {
+      cluster.runEvents(1, PAUSE);
+    }
     others.forEach(SimulatedApplication::takeMaxLatencyNanos);
     switch (stop) {
       case PAUSE -> cluster.getFaults().pause(delegate, PAUSE);

@@ -133,6 +133,10 @@ public final class SimulatedMember {
     return isRunning() && !process.isPaused();
   }
 
+  public long getSentSequence() {
+    return sentSequence;
+  }
+
   public long getAcceptedSequence() {
     return recorder.recordAcceptedSequence();
   }

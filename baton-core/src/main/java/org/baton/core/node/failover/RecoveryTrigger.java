@@ -180,6 +180,10 @@ final class RecoveryTrigger {
     if (liveness.getUnansweredNanos(getRoster().getLeader()) < getGapTimeoutNanos()) {
       return progress.lastProgressNanos();
     }
+    if (isLeaderSuspectedByOthers()) {
+      return Math.min(
+          progress.lastProgressNanos(), transport.getLastHeardNanos(getRoster().getLeader()));
+    }
     for (Status status : statuses.getFreshStatuses().values()) {
       if (status.executedSlot() > reportedSlot) {
         reportedSlot = status.executedSlot();
@@ -189,6 +193,15 @@ final class RecoveryTrigger {
     return log.getDecidedIndex() <= reportedSlot && liveness.isOverdue(getRoster().getLeader())
         ? Math.min(progress.lastProgressNanos(), reportedNanos)
         : progress.lastProgressNanos();
+  }
+
+  /** The cause of the leader's silence is then not just its link to this node. */
+  private boolean isLeaderSuspectedByOthers() {
+    Peer leader = getRoster().getLeader();
+    return liveness.isSuspected(leader)
+        && statuses.getFreshStatuses().entrySet().stream()
+            .filter(it -> !it.getKey().equals(getRoster().getSelf()))
+            .anyMatch(it -> it.getValue().suspectIds().contains(leader.id()));
   }
 
   /** Each round that fails to open doubles the timeout, because a recovery adds load. */

@@ -32,7 +32,7 @@ final class RolePolicy {
   /** The others take over the work of slow nodes, so one voter in this many can be demoted. */
   private static final int VOTERS_PER_SLOW_NODE = 3;
 
-  private static final long MIN_TERM_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
+  private static final long MIN_TERM_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
 
   private final Clock clock;
   private final PeerLiveness liveness;
@@ -42,7 +42,7 @@ final class RolePolicy {
   private final RepeatedCommand roleChange;
 
   /** If the leader's own work makes each leader slow, each is replaced later than the last. */
-  private final Backoff termBackoff = new Backoff(128 * MIN_TERM_NANOS);
+  private final Backoff termBackoff = new Backoff(64 * MIN_TERM_NANOS);
 
   private long rosterChangedNanos;
   private long leaderId;
@@ -73,7 +73,9 @@ final class RolePolicy {
 
   /** A slow or starved standby is demoted with the leader, so that a fast one succeeds it. */
   void replaceSlowLeader(long epoch, Roster roster) {
-    if (responses.isLeaderSlow() && clock.getNanos() - leaderSinceNanos >= minTermNanos) {
+    // The standby that submits this cannot tell that it is starved too, and succeeds the leader.
+    long termNanos = responses.hasLateTimers(roster.getLeader()) ? minTermNanos / 2 : minTermNanos;
+    if (responses.isLeaderSlow() && clock.getNanos() - leaderSinceNanos >= termNanos) {
       List<Long> demotedIds =
           roster.getCoordinators().stream()
               .filter(it -> responses.listSlowNodes().contains(it) || responses.hasLateTimers(it))

@@ -1,5 +1,7 @@
 package org.baton.core.node.view;
 
+import org.baton.core.timing.TimingConfig;
+import java.util.Optional;
 import org.baton.core.node.failover.DrainedNodes;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -124,10 +126,33 @@ final class ViewPlanner {
             learnerPolicy.selectPromotions(membership, removals.keySet()),
             List.copyOf(removals.values()));
     if (!change.isEmpty()
-        || (!viewChanger.tryPrepare(evictionPolicy.listImpendingRemovals(membership, roster), state)
+        || (!viewChanger.tryPrepare(listImpendingRemovals(state, roster), state)
             && pollReviewDue(state))) {
       viewChanger.run(change, state);
     }
+  }
+
+  /** A further node would postpone a prepared removal that no tolerated pause explains. */
+  private List<Removal> listImpendingRemovals(GroupState state, Roster roster) {
+    List<Removal> removals = evictionPolicy.listImpendingRemovals(state.membership(), roster);
+    Optional<DurableView> prepared = state.durability().flatMap(Durability::getPreparedView);
+    if (prepared.isEmpty()) {
+      return removals;
+    }
+    Set<Long> preparedIds = DurableView.collectIds(prepared.get().voters());
+    List<Removal> preparedRemovals =
+        removals.stream().filter(it -> !preparedIds.contains(it.memberId())).toList();
+    long minNanos = TimingConfig.DEFAULT.toleratedPauseNanos() + TimingConfig.DEFAULT.getStallTimeoutNanos();
+    return state.membership().listNodesOf(listMembers(preparedRemovals, state)).stream()
+            .anyMatch(node -> liveness.getUnansweredNanos(node) >= minNanos)
+        ? preparedRemovals
+        : removals;
+  }
+
+  private static List<Peer> listMembers(List<Removal> removals, GroupState state) {
+    return removals.stream()
+        .flatMap(it -> state.membership().findMember(it.memberId()).stream())
+        .toList();
   }
 
   /**
