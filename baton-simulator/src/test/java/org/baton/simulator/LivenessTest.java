@@ -104,17 +104,26 @@ final class LivenessTest {
           Scripts.setRoundTrip(cluster, roundTrip);
           SimulatedMember crashed = Scripts.getLeader(cluster);
           cluster.getFaults().crash(crashed, true);
+          Set<SimulatedMember> recentlyPaused = new HashSet<>();
           for (int millis = 0; millis < 5000; millis += 10) {
+            List<SimulatedMember> paused =
+                cluster.listRunning().stream().filter(it -> it.getProcess().isPaused()).toList();
             cluster.listCoordinators().stream()
                 .findFirst()
-                .filter(leader -> !leader.getProcess().isPaused())
+                .filter(leader -> !paused.contains(leader) && paused.size() < 2)
                 .ifPresent(leader -> cluster.getFaults().pause(leader, Duration.ofMillis(900)));
-            assertThat(cluster.listRunning().stream().filter(it -> it.getProcess().isPaused()))
-                .hasSizeLessThan(3);
+            if (millis >= 5000 - roundTrip.toMillis()) {
+              recentlyPaused.addAll(paused);
+            }
             cluster.runFor(Duration.ofMillis(10));
           }
 
-          assertThat(Scripts.isRemoved(cluster, crashed))
+          // A paused member installs no view. The checker applies the deadline after its pause.
+          assertThat(
+                  cluster.listActive().stream()
+                      .filter(it -> !recentlyPaused.contains(it))
+                      .map(it -> it.getApplication().getView().members())
+                      .noneMatch(members -> members.contains(crashed.getSelf())))
               .as("the crashed member is removed")
               .isTrue();
         });

@@ -64,6 +64,9 @@ final class RecoveryTrigger {
   /** The last ordered message when this node last tried to open a round. */
   private long recoveryIndex = -1;
 
+  private long recoveryEpoch;
+  private long recoveryNanos;
+
   /** The highest executed slot in any status, and when it was first seen. */
   private long reportedSlot;
 
@@ -168,6 +171,8 @@ final class RecoveryTrigger {
         || nowNanos - sealedSinceNanos > timing.getRecoveryTimeoutNanos()
         || (stallNanos >= SUSPICION_NANOS && stallNanos >= getTimeoutNanos(progress, timing))) {
       recoveryIndex = group.getOrderedIndex();
+      recoveryEpoch = progress.promisedRound().epoch();
+      recoveryNanos = nowNanos;
       log.recover(new Command.Recover(getRoster().getSelf().id(), listDemotions()), sealedTerm);
     }
   }
@@ -180,7 +185,7 @@ final class RecoveryTrigger {
     if (liveness.getUnansweredNanos(getRoster().getLeader()) < getGapTimeoutNanos()) {
       return progress.lastProgressNanos();
     }
-    if (isLeaderSuspectedByOthers()) {
+    if (isLeaderSuspectedByOthers() || isRecoveryVoid(progress)) {
       return Math.min(
           progress.lastProgressNanos(), transport.getLastHeardNanos(getRoster().getLeader()));
     }
@@ -193,6 +198,12 @@ final class RecoveryTrigger {
     return log.getDecidedIndex() <= reportedSlot && liveness.isOverdue(getRoster().getLeader())
         ? Math.min(progress.lastProgressNanos(), reportedNanos)
         : progress.lastProgressNanos();
+  }
+
+  /** This node's round has decided a view change of the leader, which voids the opening slot. */
+  private boolean isRecoveryVoid(GroupLog.Progress progress) {
+    return progress.promisedRound().epoch() == recoveryEpoch + 1
+        && transport.getLastHeardNanos(getRoster().getLeader()) < recoveryNanos;
   }
 
   /** The cause of the leader's silence is then not just its link to this node. */

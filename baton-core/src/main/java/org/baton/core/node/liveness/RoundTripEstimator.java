@@ -10,15 +10,14 @@ final class RoundTripEstimator {
   private long meanNanos;
   private long deviationNanos;
   private final long[] recentNanos = new long[MIN_SAMPLE_COUNT];
-  private int nextIndex;
+  private long sampleCount;
   private long minNanos;
 
   void recordSample(long sampleNanos) {
     deviationNanos += (Math.abs(sampleNanos - meanNanos) - deviationNanos) / 4;
     meanNanos += (sampleNanos - meanNanos) / 8;
-    recentNanos[nextIndex] = sampleNanos;
-    nextIndex = (nextIndex + 1) % MIN_SAMPLE_COUNT;
-    minNanos = Arrays.stream(recentNanos).min().orElseThrow();
+    recentNanos[(int) (sampleCount++ % MIN_SAMPLE_COUNT)] = sampleNanos;
+    minNanos = Arrays.stream(recentNanos).limit(sampleCount).min().orElseThrow();
   }
 
   long getEstimateNanos() {
