@@ -1,7 +1,5 @@
 package org.baton.core.node.takeover;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.LongObjectHashMap;
@@ -9,11 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.service.DelegateAddress;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
+import org.jspecify.annotations.Nullable;
 
 /** The delegate of each node: the holder of the highest term in the group's state or in a frame. */
 final class DelegateDirectory {

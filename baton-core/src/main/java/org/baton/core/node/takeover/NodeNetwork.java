@@ -1,6 +1,5 @@
 package org.baton.core.node.takeover;
 
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.core.service.DelegateAddress;

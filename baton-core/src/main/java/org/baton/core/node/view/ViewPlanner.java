@@ -1,17 +1,16 @@
 package org.baton.core.node.view;
 
-import org.baton.core.timing.TimingConfig;
-import java.util.Optional;
-import org.baton.core.node.failover.DrainedNodes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.baton.api.ArchiveMember;
 import org.baton.api.Peer;
+import org.baton.core.node.failover.DrainedNodes;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Flow;
 import org.baton.core.service.NodeMembers;
@@ -28,6 +27,7 @@ import org.baton.core.state.Joiner;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Removal;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
@@ -142,7 +142,8 @@ final class ViewPlanner {
     Set<Long> preparedIds = DurableView.collectIds(prepared.get().voters());
     List<Removal> preparedRemovals =
         removals.stream().filter(it -> !preparedIds.contains(it.memberId())).toList();
-    long minNanos = TimingConfig.DEFAULT.toleratedPauseNanos() + TimingConfig.DEFAULT.getStallTimeoutNanos();
+    long minNanos =
+        TimingConfig.DEFAULT.toleratedPauseNanos() + TimingConfig.DEFAULT.getStallTimeoutNanos();
     return state.membership().listNodesOf(listMembers(preparedRemovals, state)).stream()
             .anyMatch(node -> liveness.getUnansweredNanos(node) >= minNanos)
         ? preparedRemovals
