@@ -4,20 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.Scripts.setLogBytes;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
+import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A full log only makes senders wait. A smaller log stands for the pins of stopped processes. */
 final class FullLogTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
-  private static final String NO_SPACE_FAILURE = ".*cause=FAILED.* has no space for a record .*";
 
   /** The other nodes still have the slot in their tails, so none of them offers a snapshot. */
   @Test
@@ -57,19 +58,49 @@ final class FullLogTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "H81: the slots that are neither durable nor stable fill the log",
-      failure = NO_SPACE_FAILURE)
   void logOutlastsHungDisksForAnyNumberOfSlots() {
     assertOutlastsHungDisks(224 << 10, 1, 3000, Duration.ofMinutes(1));
   }
 
   @Test
-  @KnownIssue(
-      value = "H81: beside blocks of several chunks, a delegate fails with 40% of its log unused",
-      failure = NO_SPACE_FAILURE)
   void logWithUndurableBlocksOfSeveralChunksOutlastsHungDisks() {
     assertOutlastsHungDisks(2 << 20, 20, 20_000, Duration.ofMinutes(2));
+  }
+
+  /** The log is freed from its start, so its oldest block must be copied before it is full. */
+  @Test
+  void largeUnorderedBlockDoesNotRetainTheRecordsThatFollowIt() {
+    assertPasses(
+        ClusterSettings.of(5).withHostCount(3),
+        cluster -> {
+          List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1, 4);
+          SimulatedMember writer = senders.getLast();
+          List<SimulatedMember> host = senders.subList(1, 3);
+          host.forEach(it -> setLogBytes(cluster, it, 1536 << 10));
+          cluster.runFor(Duration.ofMillis(500));
+          cluster.getFaults().crash(cluster.getMembers().get(2), true);
+          cluster.runFor(Duration.ofSeconds(5));
+          var network = cluster.getWorld().getNetwork();
+          network.setInterceptor(
+              frame ->
+                  frame.priority() == Network.Priority.BULK
+                          && host.stream().anyMatch(it -> it.getProcess().equals(frame.source()))
+                      ? Scripts.dropFrame(frame)
+                      : frame);
+          byte[] payload = new byte[350_000];
+          new Random(1).nextBytes(payload);
+          writer.send(payload);
+          for (int index = 0; index < 20; index++) {
+            cluster.runFor(Duration.ofMillis(5));
+            senders.getFirst().send(Arrays.copyOf(payload, 100_000));
+          }
+          senders.getFirst().send(payload);
+          cluster.runFor(Duration.ofMillis(500));
+          network.setInterceptor(frame -> frame);
+
+          awaitAcceptance(cluster, List.of(senders.getFirst()), 21);
+          awaitAcceptance(cluster, List.of(writer), 1);
+        });
   }
 
   private static void assertOutlastsHungDisks(

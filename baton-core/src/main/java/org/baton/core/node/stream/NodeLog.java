@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.baton.core.block.Block;
 import org.baton.core.block.PackedBlock;
@@ -80,6 +81,9 @@ public final class NodeLog implements BlockLog {
 
   private final ArrayDeque<BlockId> unloggedBlocks = new ArrayDeque<>();
   private boolean enabled;
+
+  /** Bounds the size of the blocks that the store still retains. */
+  private long largestBlockBytes;
 
   // The last measurement.
   private LogSpace space;
@@ -250,6 +254,9 @@ public final class NodeLog implements BlockLog {
     if (isTruncationDue) {
       measureSpace();
       isShort = hasRefusedBlock || space.isShort();
+      if (isShort) {
+        setLargestBlockBytes(streamBlockBytes(blockPositions, store).max().orElse(0));
+      }
       hasRefusedBlock = false;
     }
   }
@@ -391,10 +398,13 @@ public final class NodeLog implements BlockLog {
   }
 
   private static long countBytes(Map<BlockId, Long> positions, BlockStoreModule store) {
+    return streamBlockBytes(positions, store).sum();
+  }
+
+  private static LongStream streamBlockBytes(Map<BlockId, Long> positions, BlockStoreModule store) {
     return positions.keySet().stream()
         .flatMap(id -> Stream.ofNullable(store.findBlock(id)))
-        .mapToLong(Block::getSharedByteCount)
-        .sum();
+        .mapToLong(Block::getSharedByteCount);
   }
 
   private void renewBlocks(
@@ -406,7 +416,7 @@ public final class NodeLog implements BlockLog {
       boolean isResolved = !unresolvedPositions.containsKey(id);
       if (block == null || unconfirmedFills.containsKey(id)) {
         forgetBlock(id);
-      } else if (!tryAppendBlock(block, RecordTypes.BLOCK, block::writeShared)) {
+      } else if (!tryAppendBlock(block, RecordTypes.BLOCK, Reserve.COPY, block::writeShared)) {
         return;
       } else if (isResolved) {
         unresolvedPositions.remove(id);
@@ -493,11 +503,25 @@ public final class NodeLog implements BlockLog {
             : unloggedBlocks.add(block.getId()));
   }
 
+  /**
+   * The log is freed from its start, so a block that cannot be copied retains all later records.
+   */
+  private void setLargestBlockBytes(long byteCount) {
+    largestBlockBytes = byteCount;
+    writer.setCopyBytes(byteCount);
+  }
+
   private boolean tryAppendBlock(Block block, int type, Consumer<ByteBuffer> body) {
-    long position = writer.tryAppend(type, block.getSharedByteCount(), Reserve.NONE, body);
+    return tryAppendBlock(block, type, Reserve.NONE, body);
+  }
+
+  private boolean tryAppendBlock(
+      Block block, int type, Reserve reserve, Consumer<ByteBuffer> body) {
+    long position = writer.tryAppend(type, block.getSharedByteCount(), reserve, body);
     if (position != NodeMemory.NO_POSITION) {
       blockPositions.putLast(block.getId(), position);
       unresolvedPositions.putLast(block.getId(), position);
+      setLargestBlockBytes(Math.max(largestBlockBytes, block.getSharedByteCount()));
     }
     return position != NodeMemory.NO_POSITION;
   }
