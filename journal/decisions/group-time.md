@@ -59,7 +59,7 @@ No difference shows. The first run waited 217 s for virtual CPUs, and the second
 Three real daemons on three hosts, with libfaketime on the founder, which stayed the leader: its clock started 2 days ahead, stepped to 30 days ahead, and then
 to 20 minutes behind. The members had equal ticks, and each arrived 8 to 161 ms after its timestamp by the correct clock, on four shared cores.
 
-118 random seeds with `--clocks` passed, 64 of them with an archive. They find the planted bugs `LEADER_TRUSTS_FASTEST_CLOCK` and `HISTORY_OMITS_TIME` in seed 3, and a script finds `RESTART_FORGETS_TIME`.
+158 random seeds with `--clocks` passed, 88 of them with an archive. They find the planted bugs `LEADER_TRUSTS_FASTEST_CLOCK` and `HISTORY_OMITS_TIME` in seed 3, and a script finds `RESTART_FORGETS_TIME`.
 
 ## What remains
 

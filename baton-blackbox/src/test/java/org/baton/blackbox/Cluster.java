@@ -123,19 +123,23 @@ final class Cluster implements AutoCloseable {
     return directory.resolve("data" + index + "-" + diskNumbers[index]);
   }
 
-  void startClient(int index) {
+  /** Returns the start of the command of a JVM on the network of a client. */
+static List<String> createJavaCommand(Network network, int index) {
+List<String> command = new ArrayList<>(network.getCommandPrefix(index));
+Collections.addAll(command, Path.of(System.getProperty("java.home"), "bin", "java").toString(), "@" + Path.of(System.getProperty("baton.home"), "bin", "jvm.options"),
+// Many JVMs share few cores.
+"-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", System.getProperty("java.class.path"));
+return command; }
+
+void startClient(int index) {
     startClient(index, network.getAddresses());
   }
 
   void startClient(int index, List<String> seeds) {
-    List<String> command = new ArrayList<>(network.getCommandPrefix(index));
+    List<String> command = createJavaCommand(network, index);
     Collections.addAll(
         command,
-        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-        "@" + Path.of(System.getProperty("baton.home"), "bin", "jvm.options"),
-        // Many JVMs share few cores.
-        "-XX:TieredStopAtLevel=1",
-        "-XX:+UseSerialGC",
+        
         "-XX:-UsePerfData",
         "-Xmx512m",
         "-XX:MaxDirectMemorySize=5g",
@@ -143,8 +147,7 @@ final class Cluster implements AutoCloseable {
         "-Djdk.net.hosts.file=" + directory.resolve("hosts"),
         "-Dorg.slf4j.simpleLogger.showDateTime=true",
         "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
-        "-cp",
-        System.getProperty("java.class.path"),
+        
         Main.class.getName(),
         "client",
         "--driven",

@@ -119,16 +119,12 @@ class LinearizableRegisterTest {
     Baton.authorizeFounding(directory.resolve("data0"));
     for (int index : INDEXES) {
       String host = "host" + HOSTS.getHost(index);
-      List<String> command = new ArrayList<>(network.getCommandPrefix(index));
+      List<String> command = Cluster.createJavaCommand(network, index);
       Collections.addAll(
           command,
-          Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-          "@" + Path.of(System.getProperty("baton.home"), "bin", "jvm.options"),
-          "-XX:TieredStopAtLevel=1",
-          "-XX:+UseSerialGC",
+          
           "-Xmx256m",
-          "-cp",
-          System.getProperty("java.class.path"),
+          
           RegisterProcess.class.getName(),
           "" + index,
           host,
