@@ -124,14 +124,21 @@ final class Cluster implements AutoCloseable {
   }
 
   /** Returns the start of the command of a JVM on the network of a client. */
-static List<String> createJavaCommand(Network network, int index) {
-List<String> command = new ArrayList<>(network.getCommandPrefix(index));
-Collections.addAll(command, Path.of(System.getProperty("java.home"), "bin", "java").toString(), "@" + Path.of(System.getProperty("baton.home"), "bin", "jvm.options"),
-// Many JVMs share few cores.
-"-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", System.getProperty("java.class.path"));
-return command; }
+  static List<String> createJavaCommand(Network network, int index) {
+    List<String> command = new ArrayList<>(network.getCommandPrefix(index));
+    Collections.addAll(
+        command,
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "@" + Path.of(System.getProperty("baton.home"), "bin", "jvm.options"),
+        // Many JVMs share few cores.
+        "-XX:TieredStopAtLevel=1",
+        "-XX:+UseSerialGC",
+        "-cp",
+        System.getProperty("java.class.path"));
+    return command;
+  }
 
-void startClient(int index) {
+  void startClient(int index) {
     startClient(index, network.getAddresses());
   }
 
@@ -139,7 +146,6 @@ void startClient(int index) {
     List<String> command = createJavaCommand(network, index);
     Collections.addAll(
         command,
-        
         "-XX:-UsePerfData",
         "-Xmx512m",
         "-XX:MaxDirectMemorySize=5g",
@@ -147,7 +153,6 @@ void startClient(int index) {
         "-Djdk.net.hosts.file=" + directory.resolve("hosts"),
         "-Dorg.slf4j.simpleLogger.showDateTime=true",
         "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
-        
         Main.class.getName(),
         "client",
         "--driven",

@@ -122,9 +122,7 @@ class LinearizableRegisterTest {
       List<String> command = Cluster.createJavaCommand(network, index);
       Collections.addAll(
           command,
-          
           "-Xmx256m",
-          
           RegisterProcess.class.getName(),
           "" + index,
           host,
