@@ -157,6 +157,7 @@ public final class NodeStack {
         FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));
     recovery = new TakeoverLog(log, snapshots, liveness);
     store.setBlockLog(log);
+    network.setTermHandler(store::recordNewDelegate);
     store.setObserver(replacement.getComparer().getLiveMeter());
     services.abandonWhen(this::isDeposed);
     services.start();

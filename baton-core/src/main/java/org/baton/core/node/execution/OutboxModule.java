@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -99,6 +100,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final NodeMembers members;
   private final Timer timer;
   private final Timer pollTimer;
+  private final Timer leafTimer;
+  private final Set<Peer> newLeaves = new HashSet<>();
   private final Backoff pollBackoff = new Backoff(TimingConfig.DEFAULT.getTickIntervalNanos());
   private final BatchInterval interval;
   private final Counters.Counter resentRuns;
@@ -108,6 +111,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final ArrayDeque<SentBatch> unorderedBatches = new ArrayDeque<>();
 
   private boolean canSend;
+
+  /** Writes a successor's runs until it has a multicast module, which follows its whole backlog. */
+  private @Nullable Peer interimWriter;
+
   private Set<Long> departedIds = Set.of();
   private long multicastInstallationId;
   private long lastSequence;
@@ -134,9 +141,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     this.members = context.require(NodeMembers.SERVICE);
     this.timer = new Timer(context, this::sendRuns);
     this.pollTimer = new Timer(context, this::resendLostBatches);
+    this.leafTimer = new Timer(context, this::resendAroundLeaves);
     this.resentRuns = local.counters().register("runs_resent");
     context.subscribe(Group.SERVICE, this);
-    context.subscribe(Leaves.SERVICE, (_, newLeaves) -> resendAroundLeaves(newLeaves));
+    context.subscribe(Leaves.SERVICE, (_, leaves) -> onNewLeaves(leaves));
     context.subscribe(SlotExchange.SERVICE, new SlotEvents());
     context.provide(Outbox.SERVICE, this);
   }
@@ -192,7 +200,13 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       multicastInstallationId = installationId;
       consecutiveBypassCount = 0;
     }
-    canSend = newRoster.isVoter(self.id()) && members.isTermRecorded(state.membership());
+    boolean isTermRecorded = members.isTermRecorded(state.membership());
+    interimWriter =
+        newRoster.getCoordinators().reversed().stream()
+            .filter(node -> !isTermRecorded && !node.equals(self))
+            .findFirst()
+            .orElse(null);
+    canSend = newRoster.isVoter(self.id()) && (isTermRecorded || interimWriter != null);
     timeout.setMemberCount(newRoster.getMembers().size());
 
     scheduleSend();
@@ -221,6 +235,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       }
     }
     flushForSlot(slot.getSlotIndex());
+    if (interimWriter != null) {
+      // The slots of the backlog precede every batch.
+      return;
+    }
     boolean isOverdue = timeout.recordSlot(describeOldestBatch(), clock.getNanos());
     SentBatch oldest = unorderedBatches.peek();
     if (oldest == null) {
@@ -332,9 +350,17 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     return isResolved(run) || group.isHeldBack(run.getSenderId(), run.getFirstSequence());
   }
 
+  /** A queued request may still send a batch to one of them, so the resend waits for it. */
+  private void onNewLeaves(List<Peer> leaves) {
+    if (newLeaves.addAll(leaves)) {
+      leafTimer.schedule(0);
+    }
+  }
+
   /** The runs in this node's own lane would only queue behind their first copies on its uplink. */
-  private void resendAroundLeaves(List<Peer> newLeaves) {
+  private void resendAroundLeaves() {
     resend(writer -> writer != null && !writer.equals(self) && newLeaves.contains(writer));
+    newLeaves.clear();
   }
 
   /**
@@ -405,7 +431,11 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       unorderedBatches.add(new SentBatch(batch, ++lastSequence, clock.getNanos()));
       timeout.recordSent(lastSequence);
       lastBatchNanos = clock.getNanos();
-      multicast.multicast(batch);
+      if (interimWriter == null) {
+        multicast.multicast(batch);
+      } else {
+        store.append(batch, interimWriter);
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.core.service.DelegateAddress;
@@ -98,6 +99,11 @@ public final class NodeNetwork implements Network {
       network.flush();
       discardPendingFrames();
     }
+  }
+
+  /** See {@link DelegateDirectory#setTermHandler}. */
+  public void setTermHandler(Consumer<Peer> handler) {
+    directory.setTermHandler(handler);
   }
 
   public void discardPendingFrames() {
