@@ -7,11 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.service.DelegateAddress;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
+import org.jspecify.annotations.Nullable;
 
 /** The delegate of each node: the holder of the highest term in the group's state or in a frame. */
 final class DelegateDirectory {
@@ -22,6 +24,13 @@ final class DelegateDirectory {
   private final Map<Long, Node> nodes = new HashMap<>();
   private final LongObjectHashMap<Peer> members = new LongObjectHashMap<>();
 
+  private Consumer<Peer> termHandler = _ -> {};
+
+  /** {@code handler} receives each node whose known delegate changes. */
+  void setTermHandler(Consumer<Peer> handler) {
+    termHandler = handler;
+  }
+
   /** A recorded delegate may only substitute for a departed one, so it needs a higher term. */
   void updateMembership(Membership newMembership) {
     members.clear();
@@ -31,7 +40,7 @@ final class DelegateDirectory {
       nodes.put(node.id(), node);
       DelegateAddress known = addresses.get(node.id());
       if (known == null || node.term() > known.term()) {
-        addresses.put(node.id(), new DelegateAddress(node.id(), node.term(), node.delegate()));
+        putAddress(new DelegateAddress(node.id(), node.term(), node.delegate()), known);
       }
     }
     if (addresses.size() > MAX_ADDRESS_COUNT) {
@@ -42,7 +51,14 @@ final class DelegateDirectory {
   void recordSender(DelegateAddress sender) {
     DelegateAddress known = addresses.get(sender.nodeId());
     if (known == null || sender.term() >= known.term()) {
-      addresses.put(sender.nodeId(), sender);
+      putAddress(sender, known);
+    }
+  }
+
+  private void putAddress(DelegateAddress address, @Nullable DelegateAddress known) {
+    addresses.put(address.nodeId(), address);
+    if (known != null && address.term() > known.term()) {
+      termHandler.accept(address.toNodePeer());
     }
   }
 
