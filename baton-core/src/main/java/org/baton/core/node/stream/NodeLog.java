@@ -367,7 +367,9 @@ public final class NodeLog implements BlockLog {
     if (measureSpace().totalBytes() == 0) {
       return Long.MAX_VALUE;
     }
-    return isGroupStalled && isRefusingSlot ? space.getMinUndurableBytes() : space.getMaxUndurableBytes();
+    return isGroupStalled && isRefusingSlot
+        ? space.getMinUndurableBytes()
+        : space.getMaxUndurableBytes();
   }
 
   void wakeMembersAfterCommit(List<MemberSlot> members) {

@@ -29,8 +29,8 @@ import org.baton.core.state.Node;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
-import org.baton.spi.service.Clock;
 import org.baton.spi.ProtocolModule;
+import org.baton.spi.service.Clock;
 
 /** Receives the reports, requests, runs and acknowledgements of this node's members. */
 public final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Events {
