@@ -99,6 +99,13 @@ Nobody was evicted, and no order, payload or view was wrong. The steady run's st
 
 **The collapse is gone** on machines like those that showed it. **The smaller window did not help the burst,** and the different sets hide any gain from the deferred decisions.
 
+## With relays from 33 nodes, and the catch-up from shared memory
+
+The questions, which one machine cannot answer because its frames are cheap and its hosts are equal:
+
+1. The simulator's costs say that the leader's thread is saturated by 39 direct followers, and that relays halve the latency. Is that so on real machines?
+2. Do hosts that lose CPU time now catch up, and does the market open reach 85% of its burst?
+
 ## What stands in the way
 
 | Obstacle | Measurement |
