@@ -106,6 +106,30 @@ The questions, which one machine cannot answer because its frames are cheap and 
 1. The simulator's costs say that the leader's thread is saturated by 39 direct followers, and that relays halve the latency. Is that so on real machines?
 2. Do hosts that lose CPU time now catch up, and does the market open reach 85% of its burst?
 
+A fourth set, on which the median machine lost 8 to 13% and the worst 55 to 60%. The two builds ran back to back, once each, at a steady 300,000/s.
+
+| The median host's p50 and p99, ms | Level 1 (22902924) | With relays (f8da5dc2) |
+| --- | --- | --- |
+| Queueing | 5.4 and 18 | 9.5 and 32 |
+| Multicast | 10.0 and 45 | 11.5 and 54 |
+| Ordering | 6.6 and 33 | 13.0 and 47 |
+| Vote | 13.4 and 36 | 22.7 and 54 |
+| Sync, of which the disk took 2.2 to 2.5 | 4.8 and 27 | 6.9 and 30 |
+| Delivery | 1.3 and 7 | 1.6 and 9 |
+| All | **46 and 92** | **70 and 143** |
+| The last host's p99 | 537 | 1,090 |
+| The median machine's cores: computing, stolen, idle | 3.0, 0.9, 3.7 | 2.7, 0.7, 4.3 |
+| It sent | 54 MB/s in 3,750 packets/s | 50 MB/s in 3,090 packets/s |
+| CPU-s per million deliveries | 0.85 | 0.75 |
+
+The limit had 34 and 109 ms before these runs, and 28 and 121 after them.
+
+**The first answer is no.** The simulator had predicted 24 and 31 ms. The relays added two hops to the vote, and the batch interval grew where it should have shrunk. The leader's machine
+lost 13% in that run and 5% in the other, but the market open's calm seconds had a p50 of 55 to 60 ms with a leader that lost 3%.
+
+**The laggards are solved on this set, and the burst is not.** The market open kept every invariant and evicted nobody, and every host was current at the end. The two swaps in the burst took 1.1 and 1.2 s.
+The burst delivered 518,000 of 650,000/s on a healthy host, or 80%, and the usual latency returned 9 s after it. The median machine then sent 65 MB/s and had 3.3 idle cores, so senders waited for the window, and not for a link.
+
 ## What stands in the way
 
 | Obstacle | Measurement |
