@@ -18,6 +18,7 @@ from baton_client import (
     NameAccepted,
     NameOpened,
     Refused,
+    Subscriber,
     Terminated,
     View,
 )
@@ -146,11 +147,41 @@ def measure_receive_rate() -> None:
         print(f"200 B, receiving only: {rate:,.0f} messages/s")
 
 
+def measure_subscribers() -> None:
+    """Read an archive's history through this client, and through `baton tail --from`."""
+    with LocalGroup() as group:
+        group.start_daemon("a", "--found", "--archive-members=1")
+        member = CheckedMember(group.get_socket_path("a"), GROUP, has_state=False)
+        group.enter_context(member)
+        address = member.peer.address
+        path = group.start_subscriber_daemon("s", address)
+        for payload_bytes, seconds in (PAYLOAD_SIZES[0], 15), (PAYLOAD_SIZES[-1], 3):
+            first_index = member.last_index + 1
+            create_payloads(payload_bytes)
+            measure_sends(
+                member, payload_bytes, min(10_000, WINDOW_BYTES // payload_bytes), seconds
+            )
+            for count in member.last_index - first_index + 1, 1:
+                start_time = time.perf_counter()
+                with Subscriber(path, GROUP, name="benchmark", start=first_index) as subscriber:
+                    messages = (event for event in subscriber if isinstance(event, Message))
+                    for index, message in zip(range(first_index, first_index + count), messages):
+                        assert message.delivery_index == index
+                client_end_time = time.perf_counter()
+                group.run_tail(address, f"--from={first_index}", f"--count={count}", "--json")
+                print(
+                    f"{count:,} of {payload_bytes} B: client {client_end_time - start_time:.3f} s, "
+                    f"tail {time.perf_counter() - client_end_time:.3f} s",
+                    flush=True,
+                )
+
+
 if __name__ == "__main__":
     modes: dict[str, Callable[[], None]] = {
         "round-trip": measure_round_trips,
         "named": lambda: measure_round_trips("gateway-7"),
         "receive": measure_receive_rate,
+        "subscribe": measure_subscribers,
     }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("mode", choices=modes)

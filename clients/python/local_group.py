@@ -89,6 +89,12 @@ class LocalGroup(ExitStack):
         ]
         return int(json.loads(subprocess.check_output([*self._command, *arguments]))["last_index"])
 
+    def run_tail(self, address: str, *options: str) -> None:
+        """Discard the output."""
+        target = [f"--address={address}", f"--group={GROUP}", f"--credentials={self.credentials}"]
+        command = [*self._command, "tail", *target, *options]
+        subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+
     def read_archive(self, name: str) -> list[dict[str, object]]:
         """Return the durable messages in the data directory of a daemon."""
         arguments = ["archive", "read", "--json", str(self._directory / name)]

@@ -13,31 +13,31 @@ import org.baton.api.Message;
 import org.baton.cli.operator.MessageFormatter.Line;
 
 /**
- * Prints messages for {@code tail} and {@code archive read}, one a line. Other threads format full
- * batches, because a reader must outpace the group (journal/decisions/subscribers.md).
+ * Prints messages for {@code tail} and {@code archive read}, one a line. Other threads format and
+ * write full batches, because a reader must outpace the group (journal/decisions/subscribers.md).
  */
 final class MessagePrinter {
   private static final int BATCH_BYTES = 64 << 10;
   private static final int LINE_OVERHEAD_BYTES = 64;
-  private static final int MAX_PENDING_BATCH_COUNT = 8;
+  private static final int MAX_PENDING_BATCH_COUNT = 16;
 
-  private record Batch(
-      long firstIndex, MessageFormatter formatter, CompletableFuture<ByteBuffer> text) {}
+  private record Batch(MessageFormatter formatter, CompletableFuture<Void> write) {}
 
   private final Console console;
   private final Deque<Batch> pendingBatches = new ArrayDeque<>();
   private final Deque<MessageFormatter> idleFormatters = new ArrayDeque<>();
+  private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
   private List<Line> lines = new ArrayList<>();
   private int byteCount;
-  private long lastPrintedBatchIndex;
+  private volatile long failedIndex;
 
   MessagePrinter(Console console) {
     this.console = console;
   }
 
-  /** Returns the index of the first message whose output may have failed. */
+  /** Returns the index of the first message whose output may have failed, or 0. */
   long getFailedIndex() {
-    return lastPrintedBatchIndex;
+    return failedIndex;
   }
 
   /**
@@ -49,10 +49,10 @@ final class MessagePrinter {
   void printMessage(Message message, boolean unconfirmed) {
     Line line = Line.copyOf(message, unconfirmed);
     lines.add(line);
-    byteCount += LINE_OVERHEAD_BYTES + message.payload().limit();
+    byteCount += LINE_OVERHEAD_BYTES + line.payload().length;
     if (byteCount >= BATCH_BYTES) {
       submitBatch(ForkJoinPool.commonPool());
-      printBatches(MAX_PENDING_BATCH_COUNT);
+      awaitBatches(MAX_PENDING_BATCH_COUNT);
     }
   }
 
@@ -61,7 +61,7 @@ final class MessagePrinter {
     if (!lines.isEmpty()) {
       submitBatch(Runnable::run);
     }
-    printBatches(0);
+    awaitBatches(0);
   }
 
   private void submitBatch(Executor executor) {
@@ -70,26 +70,29 @@ final class MessagePrinter {
             ? new MessageFormatter(console.isJson(), console.getCharset())
             : idleFormatters.pop();
     List<Line> batchLines = lines;
-    pendingBatches.add(
-        new Batch(
-            lines.getFirst().index(),
-            formatter,
-            CompletableFuture.supplyAsync(() -> formatter.formatLines(batchLines), executor)));
+    lastWrite =
+        CompletableFuture.supplyAsync(() -> formatter.formatLines(batchLines), executor)
+            .thenAcceptBoth(lastWrite, (text, _) -> writeText(text, batchLines.getFirst().index()));
+    pendingBatches.add(new Batch(formatter, lastWrite));
     lines = new ArrayList<>();
     byteCount = 0;
   }
 
-  private void printBatches(int remainingCount) {
+  private void writeText(ByteBuffer text, long firstIndex) {
+    if (failedIndex == 0) {
+      console.printBytes(text.array(), text.position());
+      failedIndex = console.hasOutputFailed() ? firstIndex : 0;
+    }
+  }
+
+  private void awaitBatches(int remainingCount) {
     while (pendingBatches.size() > remainingCount) {
       Batch batch = pendingBatches.remove();
-      ByteBuffer text = batch.text().join();
-      lastPrintedBatchIndex = batch.firstIndex();
-      console.printBytes(text.array(), text.position());
+      batch.write().join();
       idleFormatters.push(batch.formatter());
-      if (console.hasOutputFailed()) {
-        pendingBatches.clear();
-        throw new CancellationException(Console.OUTPUT_FAILURE);
-      }
+    }
+    if (failedIndex != 0) {
+      throw new CancellationException(Console.OUTPUT_FAILURE);
     }
   }
 }

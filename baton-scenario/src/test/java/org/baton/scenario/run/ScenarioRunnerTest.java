@@ -97,6 +97,20 @@ class ScenarioRunnerTest {
   }
 
   @Test
+  void subscribersAndACheckpointSurviveTheKillOfAnArchive() throws Exception {
+    String fields =
+        """
+        'application': {'state_bytes': 100000, 'checkpoint_at_s': 1},
+        'subscribers': {'count': 2, 'stop_at_s': 1, 'stop_duration_s': 3},
+        'events': [{'at_s': 4, 'action': 'kill', 'target': 1},
+                   {'at_s': 5, 'action': 'restart', 'target': 1}],
+        'expect': {'invariants': ['total_order', 'no_gap_or_duplicate', 'accepted_delivered'],
+                   'subscriber_p99_ms': 10000, 'min_resumed_checkpoint_count': 1}""";
+    assertThat(runScenario(3, 10, fields)).as(output::toString).isZero();
+    assertThat(output.toString()).contains("subscriber 0 continues");
+  }
+
+  @Test
   void swapWhoseTargetIsGoneIsAnErrorAndRunsOnNoOtherMember() {
     String fields =
         """

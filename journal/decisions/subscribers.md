@@ -1,0 +1,46 @@
+# Subscribers read the archives
+
+**Problem.** Risk, drop copy and audit could attach only as members, which vote, hold senders back, and are evicted after 10 s.
+[The guide](../../docs/subscribers.md) describes the result.
+
+## Where the stream comes from
+
+| Option | Verdict |
+| --- | --- |
+| A member without a vote, in the view | Each start and stop is a view change, and flow control and eviction need exceptions |
+| A tap on any member's delivery, like `tail` | No history, and the member decodes and copies each message for each reader |
+| **The history of the archive members** | Durable by construction. Lagging members read it already, so there is one reader of archives. Blocks stay compressed |
+
+The subscriber pulls. Each request has its cursor, which the source evaluates against its own lineage, so a source stores nothing for a subscriber,
+a stopped subscriber costs one idle connection, and a move to another archive is the same request on another connection. A push protocol would need credit and a resumption protocol.
+
+After the handshake, a connection moves from the protocol thread to an event loop with its own allocator. Current subscribers share one copy of the last
+32 MiB, which exists only while one is connected. A request waits 5 ms for more entries: that bounds the source's wake-ups at 200 a second for each subscriber.
+
+## Positions
+
+A position names a message: group, generation number, founder and index. The number alone is not enough, because two forced restarts can both create generation 2.
+Events have no position. Applications store positions with the effect of a message, and a repeated view is harmless.
+
+A subscriber must cross a restart exactly where the restart ended the old generation. The recovered index does not say which later views belong to the history,
+and an archive that took no part may hold more. So the lineage stores each generation's last slot, and the first entry of the next generation must be its restart event.
+Restarts at level 1 stored no such slot. Their history counts as trimmed, because a guess could skip or invent a view.
+
+## When it gives up
+
+Any one source may lag, or may have joined after the position. A failure is therefore final only if all current and former archives of the view give the same answer.
+A subscriber that waits for an unreachable archive says so in its status. Ending early would turn an outage into a false `HISTORY_TRIMMED`.
+
+`tail` without `--from` keeps its tap, because it must work at level 1 and in memory-only groups.
+
+## Printing
+
+`archive read` printed 98,000 messages/s, because it built a `String` for each payload, escaped it by code point, and serialized each line through Jackson.
+`MessageFormatter` escapes bytes through a table without a branch, and decodes only actual UTF-8 sequences. A first version fell back to the slow path for any
+payload with a byte above 127. The scenarios' payloads start with a binary timestamp, so that gained nothing there: 123,000 messages/s.
+Batches are formatted on the common pool, which leaves decompression and the write to the reading thread.
+
+## Evidence
+
+The simulator runs subscribers and checkpoints under its random faults (`baton simulate --archive --readers`), and the checker compares their callbacks with the members'.
+That found [a false `HISTORY_TRIMMED`](../bugs/restart/subscriber-at-an-empty-slot.md).
