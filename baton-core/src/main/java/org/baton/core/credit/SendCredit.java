@@ -35,18 +35,37 @@ public final class SendCredit {
   private long reportedDemand;
   private long countedDemand;
 
+  /** What this sender has sent while the pace passed about the last window. */
+  private double recentCost;
+
+  /** The last credit came directly from the leader, and not through the log. */
+  private boolean isNodeLate;
+
+  private boolean isLeaseOverdue;
+
   /**
    * A demand reaches the leader, and returns in a credit, within about two further credits. Until
    * then the share does not reflect it, and all senders could spend the same spare window.
    */
   public void applyCredit(Credit newCredit, long releasedSequence) {
     unaccepted.releaseUpTo(releasedSequence);
+    long tickCount = Math.max(newCredit.paceTicks() - credit.paceTicks(), 0);
+    recentCost *= StrictMath.exp((double) -tickCount / Window.TICKS_PER_WINDOW);
+    isNodeLate = releasedSequence > 0;
     credit = newCredit;
     long demand = getDemand();
     countedDemand = Math.min(reportedDemand, demand);
     reportedDemand = Math.min(lastDemand, demand);
     lastDemand = demand;
     accepted.releaseUpTo(credit.paceIndex());
+  }
+
+  /**
+   * While no majority answers, the queue does not grow. After the outage, every new message would
+   * wait behind it.
+   */
+  public void setLeaseOverdue(boolean isOverdue) {
+    isLeaseOverdue = isOverdue;
   }
 
   public Credit getCredit() {
@@ -62,6 +81,7 @@ public final class SendCredit {
     long cost = CostLedger.computeCost(run.getMessageCount(), run.getByteCount());
     queuedCount -= run.getMessageCount();
     queuedCost -= cost;
+    recentCost += (double) cost;
     unaccepted.addRange(run.getFirstSequence(), run.getLastSequence(), cost, credit.paceTicks());
   }
 
@@ -70,6 +90,7 @@ public final class SendCredit {
     long cost = CostLedger.computeCost(1, byteCount);
     queuedCount--;
     queuedCost -= cost;
+    recentCost += (double) cost;
     unaccepted.extendLastRange(sequence, cost);
   }
 
@@ -95,9 +116,14 @@ public final class SendCredit {
     return Math.max(getAvailableCost(), limit - unaccepted.getTotalCost());
   }
 
-  /** An overdue sender claims no share, which would be lost to the senders that can use it. */
+  /**
+   * A late sender turns its share over more slowly than the window. It claims only what it uses,
+   * because the rest would be lost to the other senders.
+   */
   public long getDemand() {
-    return unaccepted.getAge(credit.paceTicks()) > OVERDUE_TICKS ? 0 : getBacklogCost();
+    return isNodeLate || unaccepted.getAge(credit.paceTicks()) > OVERDUE_TICKS
+        ? Math.min((long) recentCost, getBacklogCost())
+        : getBacklogCost();
   }
 
   /**
@@ -122,7 +148,7 @@ public final class SendCredit {
   }
 
   public boolean isQueueFullWith(long addedCount, long addedCost) {
-    return queuedCost + addedCost >= credit.maxQueuedCost()
+    return (isLeaseOverdue || queuedCost + addedCost >= credit.maxQueuedCost())
         && queuedCount + addedCount >= MIN_QUEUED_COUNT;
   }
 

@@ -5,10 +5,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.baton.api.ArchiveMember;
 import org.baton.api.Peer;
+import org.baton.core.node.failover.DrainedNodes;
 import org.baton.core.service.Archives;
 import org.baton.core.service.Flow;
 import org.baton.core.service.NodeMembers;
@@ -25,6 +27,7 @@ import org.baton.core.state.Joiner;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Removal;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
@@ -112,7 +115,10 @@ final class ViewPlanner {
     if (!removals.isEmpty() && awaitsPreparedRemoval(state, roster, removals.keySet())) {
       return;
     }
-    addLeaves(membership, leaves, removals);
+    if (!leaves.isEmpty()
+        && DrainedNodes.listNodes(state, roster, statuses).stream().noneMatch(roster::isEligible)) {
+      addLeaves(membership, leaves, removals);
+    }
     var change =
         new Command.ChangeView(
             state.getEpoch(),
@@ -120,10 +126,34 @@ final class ViewPlanner {
             learnerPolicy.selectPromotions(membership, removals.keySet()),
             List.copyOf(removals.values()));
     if (!change.isEmpty()
-        || (!viewChanger.tryPrepare(evictionPolicy.listImpendingRemovals(membership, roster), state)
+        || (!viewChanger.tryPrepare(listImpendingRemovals(state, roster), state)
             && pollReviewDue(state))) {
       viewChanger.run(change, state);
     }
+  }
+
+  /** A further node would postpone a prepared removal that no tolerated pause explains. */
+  private List<Removal> listImpendingRemovals(GroupState state, Roster roster) {
+    List<Removal> removals = evictionPolicy.listImpendingRemovals(state.membership(), roster);
+    Optional<DurableView> prepared = state.durability().flatMap(Durability::getPreparedView);
+    if (prepared.isEmpty()) {
+      return removals;
+    }
+    Set<Long> preparedIds = DurableView.collectIds(prepared.get().voters());
+    List<Removal> preparedRemovals =
+        removals.stream().filter(it -> !preparedIds.contains(it.memberId())).toList();
+    long minNanos =
+        TimingConfig.DEFAULT.toleratedPauseNanos() + TimingConfig.DEFAULT.getStallTimeoutNanos();
+    return state.membership().listNodesOf(listMembers(preparedRemovals, state)).stream()
+            .anyMatch(node -> liveness.getUnansweredNanos(node) >= minNanos)
+        ? preparedRemovals
+        : removals;
+  }
+
+  private static List<Peer> listMembers(List<Removal> removals, GroupState state) {
+    return removals.stream()
+        .flatMap(it -> state.membership().findMember(it.memberId()).stream())
+        .toList();
   }
 
   /**
