@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -57,6 +58,52 @@ final class DelegateTest {
                               .as("%s on host %d", stop, hostIndex)
                               .isLessThan(Duration.ofMillis(250))));
     }
+  }
+
+  @Test
+  void leavingLeaderHandsOverItsRolesBeforeItsViewAndItsNodeToTheStandby() {
+    assertPasses(
+        12,
+        4,
+        cluster -> {
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          SimulatedMember standby = TakeoverSituation.listFollowers(cluster, leader).getFirst();
+          SimulatedMember observer = cluster.listCoordinators().getLast();
+          cluster.getFaults().leave(leader);
+          while (observer.getStatus().roles().leader().equals(leader.getSelf())) {
+            cluster.runEvents(1, TIMEOUT);
+          }
+          assertThat(observer.getStatus().roles().demoted()).contains(leader.getSelf());
+
+          cluster.runFor(Duration.ofSeconds(5));
+          assertThat(Scripts.isRemoved(cluster, leader)).isTrue();
+          assertThat(cluster.listDelegates()).contains(standby);
+          assertThat(observer.getStatus().roles().demoted()).isEmpty();
+        });
+  }
+
+  @Test
+  void successorSendsItsMembersMessagesBeforeItHasCaughtUp() {
+    assertPasses(
+        6,
+        3,
+        cluster -> {
+          SimulatedMember delegate = cluster.listCoordinators().get(1);
+          SimulatedMember successor = TakeoverSituation.listFollowers(cluster, delegate).getFirst();
+          SimulatedApplication observer = Scripts.getLeader(cluster).getApplication();
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofMillis(100));
+          long lastIndex = observer.getLastIndex();
+          dropBlocks(cluster, List.of(successor));
+          cluster.getFaults().pause(delegate, PAUSE);
+          Scripts.getLeader(cluster).send(new byte[8]);
+          successor.send(new byte[8]);
+          cluster.runFor(Duration.ofMillis(150));
+
+          assertThat(observer.getLastIndex()).isEqualTo(lastIndex + 2);
+          assertThat(successor.getApplication().getLastIndex()).isEqualTo(lastIndex);
+          cluster.getWorld().getNetwork().setInterceptor(UnaryOperator.identity());
+        });
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.baton.core.member.attachment;
 
+import org.baton.core.memory.MemberSlot;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Queue;
@@ -140,9 +141,7 @@ public final class Follower {
             ? 0
             : idleNanos + Math.min(pollNanos - previousNanos, POLL_INTERVAL_NANOS);
     polledPosition = readPosition;
-    if (!suspended
-        && idleNanos > TimingConfig.DEFAULT.getMaxHealthySilenceNanos()
-        && !consumer.hasEntered()) {
+    if (!suspended && !consumer.hasEntered() && isNodeSilent()) {
       platform.getProtocolExecutor().execute(onNodeSilent);
     }
     publishReport(pollNanos);
@@ -155,6 +154,18 @@ public final class Follower {
       memory.signalDelegate();
     }
     return timeoutNanos;
+  }
+
+  /** The log of a running delegate also stops while the group has no majority. */
+  private boolean isNodeSilent() {
+    TimingConfig timing = TimingConfig.DEFAULT;
+    if (idleNanos <= timing.getMaxHealthySilenceNanos()) {
+      return false;
+    }
+    MemberSlot delegate = memory.findMember(memory.getState().delegateId());
+    return delegate == null
+        || delegate.getSilenceNanos() > timing.toleratedPauseNanos()
+        || idleNanos > timing.getProgressTimeoutNanos();
   }
 
   /** Leaves any further work to the node thread, because a callback may follow. */
