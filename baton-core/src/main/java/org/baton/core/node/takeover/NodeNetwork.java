@@ -73,6 +73,11 @@ public final class NodeNetwork implements Network {
   }
 
   @Override
+  public void discardBulkFrames(Peer node, long maxAgeNanos) {
+    network.discardBulkFrames(directory.getDelegate(node), maxAgeNanos);
+  }
+
+  @Override
   public ByteBufAllocator getAllocator() {
     return network.getAllocator();
   }
@@ -132,7 +137,7 @@ public final class NodeNetwork implements Network {
     }
   }
 
-  List<Peer> getLinkedNodes() {
+  public List<Peer> getLinkedNodes() {
     return linkedNodes;
   }
 
