@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -10,7 +9,7 @@ import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The members of one host form one node, although their joins are delayed. */
+/** Two members start together on a host that has no node, and the node's creator pauses. */
 class SimultaneousJoinTest {
   @ParameterizedTest(name = "the leader changes: {0}")
   @ValueSource(booleans = {false, true})
@@ -46,24 +45,6 @@ class SimultaneousJoinTest {
           assertThat(joiners)
               .filteredOn(it -> it.getStatus().counters().get("is_delegate") == 1)
               .hasSize(1);
-        });
-  }
-
-  @Test
-  void joinerKeepsTheNodeOfItsHostWhileTheGroupHasNoMajority() {
-    Scripts.assertPasses(
-        1,
-        ClusterSettings.of(3).withHostCount(3),
-        cluster -> {
-          cluster
-              .listCoordinators()
-              .subList(1, 3)
-              .forEach(member -> cluster.getFaults().pause(member, Duration.ofSeconds(3)));
-          SimulatedMember joiner = cluster.getFaults().joinThrough(List.of(Scripts.getLeader(cluster)));
-          Scripts.awaitCondition(cluster, joiner::isActive, Duration.ofSeconds(6));
-          cluster.runFor(Duration.ofSeconds(1));
-
-          assertThat(cluster.listDelegates()).hasSize(3).doesNotContain(joiner);
         });
   }
 }

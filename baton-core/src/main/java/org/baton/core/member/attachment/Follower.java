@@ -1,6 +1,5 @@
 package org.baton.core.member.attachment;
 
-import org.baton.core.memory.MemberSlot;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Queue;
@@ -141,7 +140,9 @@ public final class Follower {
             ? 0
             : idleNanos + Math.min(pollNanos - previousNanos, POLL_INTERVAL_NANOS);
     polledPosition = readPosition;
-    if (!suspended && !consumer.hasEntered() && isNodeSilent()) {
+    if (!suspended
+        && idleNanos > TimingConfig.DEFAULT.getMaxHealthySilenceNanos()
+        && !consumer.hasEntered()) {
       platform.getProtocolExecutor().execute(onNodeSilent);
     }
     publishReport(pollNanos);
@@ -154,18 +155,6 @@ public final class Follower {
       memory.signalDelegate();
     }
     return timeoutNanos;
-  }
-
-  /** The log of a running delegate also stops while the group has no majority. */
-  private boolean isNodeSilent() {
-    TimingConfig timing = TimingConfig.DEFAULT;
-    if (idleNanos <= timing.getMaxHealthySilenceNanos()) {
-      return false;
-    }
-    MemberSlot delegate = memory.findMember(memory.getState().delegateId());
-    return delegate == null
-        || delegate.getSilenceNanos() > timing.toleratedPauseNanos()
-        || idleNanos > timing.getProgressTimeoutNanos();
   }
 
   /** Leaves any further work to the node thread, because a callback may follow. */
