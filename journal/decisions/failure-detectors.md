@@ -32,3 +32,42 @@ stack's own.
 At 400 members the rates were 89 for `heartbeat` and 88 for `swim`. `swim` skips a probe when it has other frames from
 the subject, but ring neighbors rarely exchange any, so it saves almost nothing. Its gain is that one broken link
 causes no suspicion. The adaptation has not been measured on real, starved processes.
+
+## The detector decides
+
+A suspicion only shortened the eviction silence from 2.5 to 2 s, no detector saw followers, and an order module heard only its own node's detector, which observes two others.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| When a member is evicted | With a suspicion, between 1.5 s and the ceiling of 4 s | A floor of 1.4 s. TCP's third retransmission after a second of loss comes at about that time, and 1.5 s already was the shortest silence that anything evicted for |
+| The default | It suspects after 100 ms, and declares an eviction timeout of 2 s, as before | The floor, which would evict more starved hosts and gain nothing. A default timeout of 2 s, which would hasten nothing |
+| How a detector sees followers | The stack reports the silences of followers and of probed nodes | Followers in the roster. Each view change restarts an instance, and a ring needs one timeout per step after a mass crash, so a long timeout would always reach the ceiling |
+| How the stack asks | A request and a notification | A query, which a swappable module cannot answer: it could not be contained |
+| Suspicions for an election | Each node adds the nodes that it finds silent, and the demoted ones that it does not hear | Broadcasting suspicions, which needs a new message and spreads the false ones |
+| The rate of role changes | A suspicion starts a probe, but not for 1 s after a change of the roster | A count per detector, which a swap would reset |
+
+All of these are local decisions, so none needs a feature level. Nodes that fail together still leave in one view, but only if they are within 500 ms of their own eviction. Otherwise one crash would evict a paused node that the detector trusts.
+
+`scenarios/detector_timeouts.json`, one run of 14 processes on 4 busy cores. The time is from SIGSTOP to the view:
+
+| `timeout_ms` | A host | A follower |
+| --- | --- | --- |
+| 1,500 | 1.85 s | 1.66 s |
+| 3,500 | 3.75 s | 3.62 s |
+| 50 | Nobody was evicted in 11 pauses of a host for 1 s, the leader's included | |
+
+**A wrong guess.** A tight detector first made a failover slower, 80 ms against 57 in the simulator. The suspected leader still counted as an answering predecessor, for which a standby waits.
+The fixed rule is now nearly as fast as any verification, so a suspicion hastens a failover only by half of a probe's timeout, or on long round trips.
+
+### Decisions on silence
+
+The [design review](code-review.md) counted 11, and the goal is 4. **It is missed: we count 10.** The thresholds of 2 and 2.5 s are gone, and followers share the nodes' rule, but they keep their own measurement.
+
+| Measurement | Users |
+| --- | --- |
+| Probes (`PeerLiveness`) | Evictions, demotions, failovers, the detector, `DelegateAnnouncer` |
+| Heartbeats in shared memory | `FollowerMonitor`, `TakeoverTrigger`, `NodeCache` |
+| Their own messages | `TransitTracker`, `LinkChecker`, `RoundTripProbe`, `LeavingNodes`, `Download`, `RestartStatusTable` |
+
+The count has each user of the last two rows, and one for the first. The last three ask members that are not in the roster. The other three could use `PeerLiveness` if it timed probes of nodes that are not subjects,
+but a member at level 1 still sends their messages, so that would delete nothing yet.

@@ -1,0 +1,66 @@
+# The stalls at a takeover, a failover and a leave
+
+## Problem
+
+`host_faults.json` missed all but one of its limits, and [the last attempt](takeover.md#what-still-stands-in-the-way) could not explain 300 ms of a delegate's pause.
+We traced real processes before any change. A temporary patch recorded each turn, repair request, resend and command with the machine's clock, and the highest latency of each 10 ms on each member.
+The traces ran with 20 or 25 members on 5 hosts, at 200,000 FIX messages/s of 395 bytes, on 16 cores of a busy machine and without an AOT cache. The p99 without faults was 18 to 35 ms.
+
+## What the traces showed
+
+| Wait | Size | Change |
+| --- | --- | --- |
+| A source refused to repair a block that it had sent to the node, because that copy might be in transit. It had gone to the former delegate | One to three repair timeouts, 26 to 45 ms | Copies from before a node's new term count as lost |
+| A successor sent its members' runs only after it had executed its own term, behind the whole backlog | 80 ms | It sends them to a coordinator's lane until then, which needs no multicast module |
+| A successor pulled 8 to 16 blocks of a lane per round trip, and its long turns made that 5 to 10 ms | 35 to 50 ms | Four times the window for an interrupted lane |
+| The dead delegate's removal came 50 to 110 ms after the takeover. It ended the epoch while runs waited for a lost predecessor, so they were dropped and sent again | The latency rose from 57 to 106 ms, and stayed above 110 for 120 ms after a leader's crash | The successor reports its predecessor after 500 ms |
+| A batch whose request was queued behind a demotion went to the dead writer, after the resend around that writer | 170 ms, in one of two crashes of a host | The resend waits until the queue is empty |
+| A standby probed the leader after 40 to 60 ms, and the majority only once that probe was overdue | The round began after 103 ms | It probes after 10 ms, and the majority at half of the timeout: 65 ms |
+| A leaving leader changed the view and then stopped, so the whole group waited for a cold successor | 135 ms | Its node is demoted first, like a drained host. That handover added about 10 ms |
+| A leaver's successor noticed the exit at its next poll | Up to 10 ms | The leaver resigns, which wakes it |
+
+The highest latency at any unaffected member, in ms. These are single runs, and the first has 25 members, the others 20. The changes were measured in these groups, not singly.
+
+| Event | Before | The first, second, fourth and last two rows, and a probe after 20 ms | All |
+| --- | --- | --- | --- |
+| A delegate is paused | 237 | 171 | 171 |
+| The leader is paused | 259 | 204 | 215 |
+| A delegate is killed | 106 | 94 | 77 |
+| The leader is killed | 151 | 91 | 87 |
+| The leader leaves | 152 | 175 | 87 |
+| The leader's host is killed | 172 | 195 | 102 |
+
+## Wrong guesses
+
+- **The resignation first made a leave slower.** The view without the leaver names the standby as a substitute, and the takeover rule took that for the member that had resigned. So the
+  second in line took over, which had no open links. The trigger now remembers the holder of each term.
+- **We suspected allocation,** after three young collections in 140 ms on one successor. A recording showed 8 MB in the first 300 ms of a takeover.
+- **We suspected that a stalled group makes a joiner abandon its host's node,** as the cause of [two nodes on one host](independent-check-of-the-short-path.md#open). A delegate keeps writing its log every 500 ms,
+  and the script passed without our change. That case is still unexplained.
+
+## Failovers on long round trips
+
+Three scripted tests had passed only with their seed, and the new timers changed their phase. We fixed the causes instead. The figures are the simulator's, in ms.
+
+| Cause | Change | Before | After |
+| --- | --- | --- | --- |
+| A crashed leader's last decision arrived by repair, and restarted the standby's timeout | That decision does not count if another node's detector suspects the leader too | Removal at 600 ms round trips, 8 seeds: 4,810 to 6,710 | 4,770 to 4,870 |
+| A member that kept pausing was added to a prepared removal, which then had to be prepared again | No node is added once the first has been silent for 1.24 s | At 560 ms, 8 seeds: 3,590 to 5,760 | 3,560 to 4,560 |
+| A recovery that decides the old leader's view change voids its own opening slot, and waited another timeout | It is repeated at once | 4,600 in one script | 4,230 |
+| The shortest round trip was 0 until a new coordinator had 20 samples | It is the minimum of the samples so far | 4,230 | 4,140 |
+| Three starved coordinators were replaced one by one | A standby with late timers is demoted with the leader, and such a leader's minimum term is halved | 8 seeds: 1,660 to 2,100 | 1,160 to 2,050 |
+
+Trusting the statuses instead of the detector changed no seed: the other nodes execute that late decision too.
+
+## The metaspace
+
+Without an AOT cache, a warm-up crossed `MetaspaceSize=38m` three times, at 73 to 203 ms each, and ended within a tenth of the next threshold. A takeover loads up to 31 further classes. The threshold is now 52 MiB.
+
+## What still stands in the way
+
+- **A successor's code is cold.** Its protocol thread uses 90 to 100 ms of CPU time in its first 150 ms, and its turns take 3 to 15 ms, against 0.3 to 1 for an established delegate. The profile is flat: 56% compiled code, 12% the interpreter,
+  16% the kernel and 10% the JVM. The compilers use another 85 to 130 ms. The takeover itself takes 12 to 25 ms, of which building the modules is 2.
+- **A paused delegate's own host** therefore needs 70 to 110 ms after the takeover to pull and execute its backlog. The other hosts stay below 50 ms, except for that host's messages.
+- **A leave** costs the leaver's host a takeover. Only a successor that already runs the node side would remove that.
+
+A takeover after 60 ms instead of 100 would shorten both pauses by about 60 ms, on paper. We kept 100, because a crowded machine delays a healthy node thread for that long, and each needless takeover starts cold.
