@@ -43,6 +43,7 @@ public final class Window {
   private long maxCost = Long.MAX_VALUE;
   private long updateNanos;
   private long releaseNanos;
+  private long holdEndNanos = Long.MIN_VALUE;
   private long idleCostPerVoter = MIN_COST_PER_VOTER;
 
   /** With longer slots, the window needs more and grows more slowly. */
@@ -57,6 +58,11 @@ public final class Window {
   /** Every node must be able to hold the whole window. */
   public void setMaxCost(long cost) {
     maxCost = cost;
+  }
+
+  /** The window does not shrink before {@code endNanos}, unless its floor or its maximum does. */
+  public void holdUntil(long endNanos) {
+    holdEndNanos = endNanos;
   }
 
   public void recordDurable(long index, long nowNanos) {
@@ -81,6 +87,7 @@ public final class Window {
     long activeNanos =
         Math.clamp(releaseNanos + targetDelayNanos / 3 - updateNanos, 0, nowNanos - updateNanos);
     double peakDecay =
+        nowNanos < holdEndNanos ? 1 :
         StrictMath.exp(
             isFilled || getLagNanos(nowNanos) > targetDelayNanos
                 ? (double) -activeNanos / targetDelayNanos

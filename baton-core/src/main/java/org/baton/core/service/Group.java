@@ -1,5 +1,7 @@
 package org.baton.core.service;
 
+import org.baton.api.MessageId;
+import java.util.Set;
 import java.util.List;
 import java.util.Optional;
 import org.baton.core.slot.EpochStart;
@@ -70,7 +72,7 @@ public interface Group {
     default void onSkipped() {}
 
     /** A view change, or a lack of memory, dropped own runs that were cut but not deliverable. */
-    default void onRunsDropped() {}
+    default void onRunsDropped(Set<MessageId> firstMessages) {}
 
     /** Replaces {@link #onExecuted} for the slot that removes this member, which is its last. */
     default void onRemoved(GroupState finalState, ExecutedSlot finalSlot) {}

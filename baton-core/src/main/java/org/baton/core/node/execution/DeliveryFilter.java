@@ -5,13 +5,17 @@ import static java.util.Objects.requireNonNull;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.baton.api.MessageId;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.slot.EpochStart;
@@ -216,18 +220,30 @@ final class DeliveryFilter {
     return sender == null ? 0 : sender.lastSequence;
   }
 
-  /** Tells whether {@link #enterEpoch} would drop a run of this sender. */
-  boolean hasUnresolvedRuns(long senderId) {
-    return hasHeldRuns(senderId)
-        || partlyOrderedBlocks.values().stream()
-            .flatMapToLong(
-                source -> source.streamUnorderedRuns().mapToLong(source.block::getSenderId))
-            .anyMatch(id -> id == senderId);
+  /** Returns the first message of each held run of these senders. */
+  Set<MessageId> collectHeldRuns(Collection<Long> senderIds) {
+    Set<MessageId> ids = new HashSet<>();
+    for (long senderId : senderIds) {
+      Sender sender = senders.get(senderId);
+      if (sender != null) {
+        sender.heldRuns.keySet().forEach(sequence -> ids.add(new MessageId(senderId, sequence)));
+      }
+    }
+    return ids;
   }
 
-  boolean hasHeldRuns(long senderId) {
-    Sender sender = senders.get(senderId);
-    return sender != null && !sender.heldRuns.isEmpty();
+  /** Like {@link #collectHeldRuns}, for all runs that {@link #enterEpoch} would drop. */
+  Set<MessageId> collectUnresolvedRuns(Collection<Long> senderIds) {
+    Set<MessageId> ids = collectHeldRuns(senderIds);
+    for (OpenBlock source : partlyOrderedBlocks.values()) {
+      Block block = source.block;
+      source
+          .streamUnorderedRuns()
+          .filter(index -> senderIds.contains(block.getSenderId(index)))
+          .forEach(
+              index -> ids.add(new MessageId(block.getSenderId(index), block.getFirstSequence(index))));
+    }
+    return ids;
   }
 
   boolean isHeldBack(long senderId, long firstSequence) {

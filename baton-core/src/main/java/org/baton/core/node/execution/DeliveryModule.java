@@ -2,6 +2,7 @@ package org.baton.core.node.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import org.baton.api.MessageId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -388,11 +389,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
     if (cut.lastBlocks().isEmpty()) {
       if (sequence.isMemoryLimited()) {
         // They may occupy the memory that their predecessors wait for.
-        boolean dropsOwnRuns = members.listMemberIds().stream().anyMatch(filter::hasHeldRuns);
+        notifyOfDroppedRuns(filter.collectHeldRuns(members.listMemberIds()));
         filter.dropHeldRuns();
-        if (dropsOwnRuns) {
-          events.onRunsDropped();
-        }
       }
       return List.of();
     }
@@ -459,7 +457,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
         .filter(Node::voting)
         .forEach(node -> positions.put(node.id(), lanePositions.getOrDefault(node.id(), 0L)));
     boolean viewChanged = changesView(before.state(), state);
-    boolean dropsOwnRuns = members.listMemberIds().stream().anyMatch(filter::hasUnresolvedRuns);
+    Set<MessageId> droppedRuns = filter.collectUnresolvedRuns(members.listMemberIds());
     enterEpoch(
         new EpochStart(
             slot.index(),
@@ -473,8 +471,12 @@ public final class DeliveryModule implements ProtocolModule, Group {
             restartNotice,
             timeMicros,
             names.getTable().save()));
-    if (dropsOwnRuns) {
-      events.onRunsDropped();
+    notifyOfDroppedRuns(droppedRuns);
+  }
+
+  private void notifyOfDroppedRuns(Set<MessageId> firstMessages) {
+    if (!firstMessages.isEmpty()) {
+      events.onRunsDropped(firstMessages);
     }
   }
 

@@ -2,6 +2,7 @@ package org.baton.core.node.execution;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import org.baton.api.MessageId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -213,8 +214,18 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   }
 
   @Override
-  public void onRunsDropped() {
-    resendAfterLoss(_ -> true);
+  public void onRunsDropped(Set<MessageId> firstMessages) {
+    // An earlier run may be lost too, which only a probe can show.
+    unorderedBatches.forEach(sent -> sent.pendingRoute = multicast::multicast);
+    for (SentBatch sent : unorderedBatches) {
+      if (sent.batch.getRuns().stream()
+          .map(run -> new MessageId(run.getSenderId(), run.getFirstSequence()))
+          .anyMatch(firstMessages::contains)) {
+        resendBatch(sent, multicast::multicast);
+      }
+    }
+    pollBackoff.reset();
+    resendLostBatches();
   }
 
   /** A skipped slot may have dropped runs, or recorded the takeover of their writer. */

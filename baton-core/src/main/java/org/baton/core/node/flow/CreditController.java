@@ -2,6 +2,7 @@ package org.baton.core.node.flow;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.baton.core.timing.TimingConfig;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,8 @@ final class CreditController {
 
   /** Blocked callbacks are detected only while the pace counts as stalled. */
   private static final long MAX_STALL_NANOS = SECONDS.toNanos(1);
+
+  private static final long DISTURBANCE_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
   private record Demand(long cost, boolean isWaiting, long reportNanos) {}
 
@@ -56,6 +59,15 @@ final class CreditController {
 
   void setMaxWindow(long cost) {
     window.setMaxCost(cost);
+  }
+
+  /**
+   * A takeover, a view change or a swap lowers the rate for a moment. A window that followed it
+   * would need several cycles to grow again, and a probe would halve it once more.
+   */
+  void recordDisturbance(long nowNanos) {
+    window.holdUntil(nowNanos + DISTURBANCE_NANOS);
+    targetDelay.discardMeasurement(window.getCost());
   }
 
   void recordExecuted(long firstIndex, long lastIndex, long byteCount, long nowNanos) {

@@ -136,6 +136,9 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     slotSource = roster.isEligible(slotSource) ? slotSource : leader;
     isVoter = roster.isVoter(self.id());
     exchange.setLeader(isLeader());
+    if (isLeader() && credit.isThrottled()) {
+      controller.recordDisturbance(clock.getNanos());
+    }
     intervalNanos = MIN_INTERVAL_NANOS + roster.getMembers().size() * INTERVAL_NANOS_PER_NODE;
   }
 

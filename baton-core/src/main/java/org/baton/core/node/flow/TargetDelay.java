@@ -102,6 +102,15 @@ final class TargetDelay {
     restartMeasurement(credit.window());
   }
 
+  /** The next rates say nothing about the window, unless the target delay is still changing. */
+  void discardMeasurement(long window) {
+    peakRate = 0;
+    if (lastEstimateNanos <= delayNanos) {
+      nanosUntilProbe = Math.max(nanosUntilProbe, PROBE_INTERVAL_NANOS / 2);
+    }
+    restartMeasurement(window);
+  }
+
   long getNanos() {
     return delayNanos;
   }

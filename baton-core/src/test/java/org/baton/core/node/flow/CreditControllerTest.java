@@ -74,6 +74,17 @@ class CreditControllerTest {
   }
 
   @Test
+  void windowOutlastsTheLowRateAfterADisturbanceButNotALastingOne() {
+    runPeriods(200, 10, 1000);
+    controller.recordDisturbance(nowNanos);
+    runPeriods(40, 10, 300);
+    assertThat(credit.share()).isGreaterThan(14_000_000);
+
+    runPeriods(100, 10, 300);
+    assertThat(credit.window()).isLessThan(5_000_000);
+  }
+
+  @Test
   void jumpOfThePaceIsReleasedWithinOneTargetDelay() {
     runPeriods(1, 200, 10_000);
     assertThat(credit.paceIndex()).isBetween(1000L, 2000L);
