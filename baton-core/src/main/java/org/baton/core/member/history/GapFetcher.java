@@ -28,7 +28,7 @@ final class GapFetcher {
   /** In this period a member with a gap looks at the cache, and publishes its demand. */
   private static final long POLL_INTERVAL_NANOS = TIMING.getTickIntervalNanos() / 2;
 
-  /** A member that the proxy has not served for this long fetches a batch, to escape eviction. */
+  /** A member that waits this long for one further behind fetches a batch, to escape eviction. */
   private static final long MAX_WAIT_NANOS = TIMING.getProbationNanos();
 
   /** For this long a member fetches for itself after the cache has lost or refused its slot. */
@@ -50,15 +50,17 @@ final class GapFetcher {
   private @Nullable SharedParts sharedParts;
   private Generation generation = HistoryReader.MEMORY_ONLY;
   private boolean isFetching;
-  private boolean isFailing;
+
   private boolean hasWarned;
   private boolean hasLostGap;
+
+  /** The gap's start at the last poll. The failures and times refer to the slot after it. */
+  private long attemptedSlot = -1;
 
   /** When the first attempt for the next batch started. */
   private long firstAttemptNanos;
 
   // The last poll that found a gap.
-  private long polledSlot = -1;
   private long cachedEndSlot;
   private long progressNanos;
   private long bypassEndNanos;
@@ -108,13 +110,20 @@ final class GapFetcher {
     }
     SharedParts shared = getSharedParts();
     long nowNanos = clock.getNanos();
+    long afterSlot = gap == null ? -1 : gap.position().slotIndex();
+    if (afterSlot != attemptedSlot) {
+      attemptedSlot = afterSlot;
+      firstAttemptNanos = nowNanos;
+      progressNanos = nowNanos;
+      hasWarned = false;
+      hasLostGap = false;
+      backoff.reset();
+    }
     if (gap != null
-        && !isFailing
         && nowNanos - bypassEndNanos >= 0
         && shared.cache.hasOtherMembers()) {
       pollCache(shared, gap, nowNanos);
     } else {
-      polledSlot = -1;
       cachedEndSlot = 0;
       shared.cache.setDemand(0, 0);
       if (gap != null) {
@@ -126,13 +135,12 @@ final class GapFetcher {
 
   private void pollCache(SharedParts shared, CatchUpPort.Gap gap, long nowNanos) {
     long afterSlot = gap.position().slotIndex();
-    progressNanos = afterSlot == polledSlot ? progressNanos : nowNanos;
-    polledSlot = afterSlot;
     shared.cache.setDemand(afterSlot, gap.lastSlot());
     pollTimer.scheduleIfIdle(POLL_INTERVAL_NANOS);
     List<NodeCache.Batch> batches = shared.cache.listBatchesAfter(afterSlot);
     if (!batches.isEmpty()) {
       cachedEndSlot = batches.getLast().lastSlot();
+      firstAttemptNanos = nowNanos;
       backlog.resumeReading(shared.slots);
     } else if (afterSlot < cachedEndSlot || shared.cache.isRefused(afterSlot)) {
       LOG.info(
@@ -142,8 +150,11 @@ final class GapFetcher {
           afterSlot);
       bypassEndNanos = nowNanos + BYPASS_NANOS;
     }
-    if (nowNanos - progressNanos > MAX_WAIT_NANOS) {
-      // The proxy uses the link for a member that is further behind, or the copy is damaged.
+    long waitNanos = nowNanos - progressNanos;
+    // While the proxy's sources are slow, the fetches of all its members would only slow them more.
+    if (waitNanos > 2 * MAX_WAIT_NANOS
+        || (waitNanos > MAX_WAIT_NANOS
+            && shared.cache.listDemands(MAX_WAIT_NANOS).stream().anyMatch(it -> it.afterSlot() < afterSlot))) {
       progressNanos = nowNanos;
       reader.resetBatchSize();
       fetchFromSources(gap);
@@ -169,7 +180,6 @@ final class GapFetcher {
       return;
     }
     isFetching = true;
-    firstAttemptNanos = isFailing ? firstAttemptNanos : clock.getNanos();
     reader.fetchEntries(
         generation,
         HistoryStart.after(gap.position()),
@@ -179,10 +189,6 @@ final class GapFetcher {
   }
 
   private void addBatch(List<HistoryEntry> entries) {
-    isFailing = false;
-    hasWarned = false;
-    hasLostGap = false;
-    backoff.reset();
     backlog.addFetchedSlots(entries.stream().map(FetchedSlot::from).toList());
     resumeFetching();
   }
@@ -193,7 +199,10 @@ final class GapFetcher {
   }
 
   private void onFailure(CatchUpPort.Gap gap, HistoryFailure failure) {
-    isFailing = true;
+    if (gap.position().slotIndex() != attemptedSlot) {
+      resumeFetching();
+      return;
+    }
     long waitNanos = clock.getNanos() - firstAttemptNanos;
     hasLostGap = failure == HistoryFailure.NOT_RETAINED && waitNanos > TIMING.toleratedPauseNanos();
     String problem =
