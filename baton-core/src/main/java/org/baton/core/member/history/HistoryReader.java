@@ -66,6 +66,10 @@ public final class HistoryReader {
   private boolean wasEnlarged;
 
   private int readAheadCount = 1;
+
+  /** The last call found the reading ahead complete, so more than one batch would only take memory. */
+  private boolean isCallerSlower;
+
   private volatile boolean decompresses = true;
 
   /** The consecutive batches that nobody has taken yet. */
@@ -121,6 +125,7 @@ public final class HistoryReader {
     this.generation = generation;
     this.lastSlot = lastSlot;
     callbacks = new Callbacks(onFetched, onFailure);
+    isCallerSlower = !batches.isEmpty() && batches.stream().allMatch(it -> it.entries != null) && !isDownloading;
     continueReading();
   }
 
@@ -150,7 +155,7 @@ public final class HistoryReader {
     }
     if (!isDownloading
         && nextStart != null
-        && batches.size() < readAheadCount
+        && batches.size() < (isCallerSlower ? 1 : readAheadCount)
         && (nextStart.afterSlot() < lastSlot || (callbacks != null && batches.isEmpty()))) {
       downloadBatch(nextStart);
     }
