@@ -119,9 +119,7 @@ final class GapFetcher {
       hasLostGap = false;
       backoff.reset();
     }
-    if (gap != null
-        && nowNanos - bypassEndNanos >= 0
-        && shared.cache.hasOtherMembers()) {
+    if (gap != null && nowNanos - bypassEndNanos >= 0 && shared.cache.hasOtherMembers()) {
       pollCache(shared, gap, nowNanos);
     } else {
       cachedEndSlot = 0;
@@ -154,7 +152,8 @@ final class GapFetcher {
     // While the proxy's sources are slow, the fetches of all its members would only slow them more.
     if (waitNanos > 2 * MAX_WAIT_NANOS
         || (waitNanos > MAX_WAIT_NANOS
-            && shared.cache.listDemands(MAX_WAIT_NANOS).stream().anyMatch(it -> it.afterSlot() < afterSlot))) {
+            && shared.cache.listDemands(MAX_WAIT_NANOS).stream()
+                .anyMatch(it -> it.afterSlot() < afterSlot))) {
       progressNanos = nowNanos;
       reader.resetBatchSize();
       fetchFromSources(gap);

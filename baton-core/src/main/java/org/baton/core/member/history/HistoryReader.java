@@ -67,7 +67,9 @@ public final class HistoryReader {
 
   private int readAheadCount = 1;
 
-  /** The last call found the reading ahead complete, so more than one batch would only take memory. */
+  /**
+   * The last call found the reading ahead complete, so more than one batch would only take memory.
+   */
   private boolean isCallerSlower;
 
   private volatile boolean decompresses = true;
@@ -125,7 +127,8 @@ public final class HistoryReader {
     this.generation = generation;
     this.lastSlot = lastSlot;
     callbacks = new Callbacks(onFetched, onFailure);
-    isCallerSlower = !batches.isEmpty() && batches.stream().allMatch(it -> it.entries != null) && !isDownloading;
+    isCallerSlower =
+        !batches.isEmpty() && batches.stream().allMatch(it -> it.entries != null) && !isDownloading;
     continueReading();
   }
 
