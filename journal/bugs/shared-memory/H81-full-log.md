@@ -18,11 +18,21 @@ Both scripts fail without their fixes.
 - Copying one block per tick when space is scarce. The garbage grew faster.
 - The first trigger also fired in normal operation from about 850,000 messages/s, where the unstable slots alone exceed half of the log. It now needs an oldest block that stays.
 
-**What remains.** Slots that are neither durable nor stable are needed, and the leader orders about 35 a second in a stall. With hung disks and a dead host they fill a real log in hours. A block of several chunks
-may find no consecutive ones sooner. Freeing single chunks would end both the copies and the second limit, but readers find records through an unbroken chain of segments.
+**The later seeds.** Seeds 36, 56, 132, 255, 282 and 292 of the first 300 still failed, none with a wrong delivery. Two of them were examined on that code, and two after the first fixes, because any change of a record's size shifts them.
+In each, the group waited for one node that could not hold the next slot.
 
-Seeds 36, 56, 132, 255, 282 and 292 of the first 300 still fail, with stalls, evicted laggards or failed delegates, and none with a wrong delivery. They were not examined. Seed 132 counts no shortage, so it may have another cause.
+| Cause | Fix | Test |
+| --- | --- | --- |
+| The node's own unordered block of 322 KB was the log's oldest record, followed by 760 KB of dead ones. Its copy needed more than the 176 KB that were kept free | The allocator keeps consecutive chunks for a copy of the largest block | `largeUnorderedBlockDoesNotRetainTheRecordsThatFollowIt` |
+| A slot's last block could exceed the leader's limit | Only a slot of one block can | None of its own |
+| Waiting runs and the pins of stopped members left less space than the node had reported, and each recovery proposed the same slot again | While the group waits for a slot that a node cannot hold, that node reports its lowest limit. The leader then drops the waiting runs | Seeds 36 and 132 |
+| With hung disks and a dead host, no slot became stable, and the leader orders about 35 a second | A node gives up executed slots once their records would take a quarter of its log, and offers no snapshot until they are durable | The two scripts with hung disks that were expected failures |
+
+Keeping only the bytes free for the copy failed the script: they were in two pieces. A limit of 0 instead of the lowest one made the leader's flow control divide by zero.
+
+**What remains.** A block in these seeds takes a quarter of the log, and at most a twenty-seventh of a real one. The six seeds pass, but the other 294 were not run again. The log is still freed only from its start.
+Freeing single chunks would end all copies, but readers find records through an unbroken chain of segments.
 
 Archive seed 5100163 of commit 8de5514c was not examined.
 
-Afterwards, `--gaps` seeds 60 to 140 all passed. The other seeds keep their smallest log of 2 MiB: from 256 KiB, archive seed 104 still ended two members, one at a single record of 30 KB, which is a tenth of such a log.
+After the first four fixes, `--gaps` seeds 60 to 140 all passed. The other seeds keep their smallest log of 2 MiB: from 256 KiB, archive seed 104 still ended two members, one at a single record of 30 KB, which is a tenth of such a log.
