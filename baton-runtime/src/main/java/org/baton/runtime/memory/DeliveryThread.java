@@ -92,13 +92,28 @@ public final class DeliveryThread implements Executor {
     synchronized (this) {
       thread = Thread.currentThread();
     }
-    while (!released || !tryEndThread()) {
+    boolean isRunning = true;
+    while (isRunning) {
+      isRunning = runUntilWoken();
+    }
+  }
+
+  /**
+   * Returns false if the thread has ended. The loop of {@link #runTasks} stays interpreted for
+   * minutes, which took a twentieth of a wake-up when it had this body.
+   */
+  private boolean runUntilWoken() {
+    boolean hasWaited = false;
+    while (!hasWaited) {
+      if (released && tryEndThread()) {
+        return false;
+      }
       // The interrupt of one callback must not affect the next.
       Thread.interrupted();
       try {
         Runnable task = tasks.poll();
         if (task == null) {
-          pollAndWait();
+          hasWaited = pollAndWait();
         } else {
           task.run();
         }
@@ -106,6 +121,7 @@ public final class DeliveryThread implements Executor {
         reportFailure(failure);
       }
     }
+    return true;
   }
 
   private static void reportFailure(Throwable failure) {
@@ -117,17 +133,20 @@ public final class DeliveryThread implements Executor {
     }
   }
 
-  private void pollAndWait() {
+  /** Returns false if the poll has found a task. */
+  private boolean pollAndWait() {
     Source current = source;
     int wakeCount = current.poll();
-    if (tasks.isEmpty()) {
-      // It is set before the last look, so a concurrent change is seen or ends the wait.
-      awaitedSource = current;
-      if (tasks.isEmpty() && current.equals(source) && !released) {
-        current.await(wakeCount);
-      }
-      awaitedSource = null;
+    if (!tasks.isEmpty()) {
+      return false;
     }
+    // It is set before the last look, so a concurrent change is seen or ends the wait.
+    awaitedSource = current;
+    if (tasks.isEmpty() && current.equals(source) && !released) {
+      current.await(wakeCount);
+    }
+    awaitedSource = null;
+    return true;
   }
 
   private synchronized boolean tryEndThread() {

@@ -64,19 +64,29 @@ final class Sender {
     startNanos = loadStartNanos;
     arrivals.skipTo(System.nanoTime() - startNanos);
     advanceSchedule();
-    while (dueNanos < endNanos && System.nanoTime() - BACKLOG_TIMEOUT_NANOS < endNanos) {
-      long wakeUpNanos = System.nanoTime();
-      sendDueMessages(wakeUpNanos - lagNanos);
-      ByteBuffer refused = refusedPayload;
-      if (refused != null) {
-        member.awaitCapacity(refused.limit(), CAPACITY_TIMEOUT);
-      } else {
-        LockSupport.parkNanos(
-            Math.max(dueNanos + lagNanos, wakeUpNanos + sendIntervalNanos) - System.nanoTime());
-      }
+    boolean isSending = true;
+    while (isSending) {
+      isSending = sendAndWait(member, lagNanos);
     }
     discardBacklog();
     stopped = true;
+  }
+
+  /** Returns false at the end of the load. The caller's loop stays interpreted for minutes. */
+  private boolean sendAndWait(Member member, long lagNanos) throws InterruptedException {
+    long wakeUpNanos = System.nanoTime();
+    if (dueNanos >= endNanos || wakeUpNanos - BACKLOG_TIMEOUT_NANOS >= endNanos) {
+      return false;
+    }
+    sendDueMessages(wakeUpNanos - lagNanos);
+    ByteBuffer refused = refusedPayload;
+    if (refused != null) {
+      member.awaitCapacity(refused.limit(), CAPACITY_TIMEOUT);
+    } else {
+      LockSupport.parkNanos(
+          Math.max(dueNanos + lagNanos, wakeUpNanos + sendIntervalNanos) - System.nanoTime());
+    }
+    return true;
   }
 
   /** Sends what is scheduled up to {@code timeNanos}. Never blocks, so a callback may call it. */
