@@ -39,6 +39,19 @@ which the check of a crashed member needs.
 A synthetic run of 400 members and 24 million messages, with every latency above the outlier threshold,
 wrote 2.1 GB. Its 9.6 billion deliveries were checked in 13 s on 12 cores.
 
+### A second pass
+
+A loop of slots with 9,000 FIX-sized messages from 400 senders, with the caches flushed between them, and the options of a crowded machine. The variants ran at the same time on one CPU of a busy machine. Each figure is the median of the slots, in ns per delivery with the product's loop.
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| Counting latencies in an array whose index is the exponent and 7 bits of a float. It has the histogram's buckets, and a test compares their encodings | 103 | 98 | Yes |
+| Calling the intrinsic of `CRC32C` through a method handle. `update(ByteBuffer)` makes virtual calls, because Baton gives it three kinds of buffer | 115 | 99 | Yes |
+| Keeping the sender of the current run, and one branch for both sequence checks | 117 | 115 | No |
+| `-XX:UseAVX=2` | 99 | 111 | No |
+
+With warm caches, the product's loop took 14 ns, the checksum 30 and the rest of the recorder 45. The histories have the same contents as before.
+
 ### It amplified overload
 
 The recorder kept 16 intervals of 100 ms open. In an overloaded run of 400 members, senders lagged by

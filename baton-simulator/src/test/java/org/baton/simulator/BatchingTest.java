@@ -125,6 +125,23 @@ final class BatchingTest {
         });
   }
 
+  @Test
+  void archiveBehindARelayGetsOnlyTheDecisionFromTheLeader() {
+    RestartScripts.runScript(
+        ClusterSettings.of(34).withArchive(new ClusterSettings.Archive(5, 1 << 20)),
+        cluster -> {
+          cluster.getWorkload().stop();
+          List<SimulatedMember> archives = new ArrayList<>(RestartScripts.listArchiving(cluster));
+          archives.retainAll(Scripts.listOrdinary(cluster));
+          cluster.runFor(SECOND.plusMillis(50));
+
+          Scripts.getLeader(cluster).send(new byte[100]);
+
+          assertThat(recordLeaderFrames(cluster, archives.getFirst(), Duration.ofMillis(9)))
+              .hasSize(1);
+        });
+  }
+
   private static long countSlots(Cluster cluster, Duration duration) {
     long firstSlot = getCounter(Scripts.getLeader(cluster), "executed_slot");
     cluster.runFor(duration);

@@ -39,6 +39,7 @@ final class DecisionSender {
 
   private List<Peer> relays = List.of();
   private List<Peer> archivingNodes = List.of();
+  private boolean hasArchiveLinks;
   private Optional<Durability> durability = Optional.empty();
 
   /** The last executed slot that waits for a sync. */
@@ -66,6 +67,7 @@ final class DecisionSender {
 
   /** The archiving members can change without a new roster. */
   void updateArchives(GroupState state) {
+    hasArchiveLinks = state.membership().nodes().size() <= RelayGroups.MAX_COORDINATOR_LINK_COUNT;
     if (!state.durability().equals(durability)) {
       durability = state.durability();
       archivingNodes =
@@ -133,9 +135,7 @@ final class DecisionSender {
       return;
     }
     sentIndex = syncingIndex;
-    List<Peer> urgent = new ArrayList<>(destinations);
-    urgent.removeIf(node -> !archivingNodes.contains(node) && !relays.contains(node));
-    log.sendDecision(urgent);
+    log.sendDecision(listUrgentNodes());
     deferralTimer.scheduleIfIdle(MAX_DEFERRAL_NANOS);
   }
 
@@ -143,5 +143,15 @@ final class DecisionSender {
     deferralTimer.cancel();
     sentIndex = log.getDecidedIndex();
     log.sendDecision(destinations);
+  }
+
+  /** A proposer that has links to the archives saves them the hop over their relays. */
+  private List<Peer> listUrgentNodes() {
+    if (hasArchiveLinks && !relays.isEmpty() && destinations.contains(relays.getFirst())) {
+      return archivingNodes;
+    }
+    List<Peer> urgent = new ArrayList<>(destinations);
+    urgent.removeIf(node -> !archivingNodes.contains(node) && !relays.contains(node));
+    return urgent;
   }
 }
