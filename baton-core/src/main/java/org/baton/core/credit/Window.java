@@ -87,11 +87,12 @@ public final class Window {
     long activeNanos =
         Math.clamp(releaseNanos + targetDelayNanos / 3 - updateNanos, 0, nowNanos - updateNanos);
     double peakDecay =
-        nowNanos < holdEndNanos ? 1 :
-        StrictMath.exp(
-            isFilled || getLagNanos(nowNanos) > targetDelayNanos
-                ? (double) -activeNanos / targetDelayNanos
-                : -Math.min(elapsedNanos, (double) targetDelayNanos) / PEAK_DECAY_NANOS);
+        nowNanos < holdEndNanos
+            ? 1
+            : StrictMath.exp(
+                isFilled || getLagNanos(nowNanos) > targetDelayNanos
+                    ? (double) -activeNanos / targetDelayNanos
+                    : -Math.min(elapsedNanos, (double) targetDelayNanos) / PEAK_DECAY_NANOS);
     double decay = StrictMath.exp(-elapsedNanos / targetDelayNanos);
     // A late batch that is released at once shows the rate of its whole wait.
     double weight = (double) targetDelayNanos / Math.max(getLagNanos(nowNanos), targetDelayNanos);

@@ -1,9 +1,9 @@
 package org.baton.core.service;
 
-import org.baton.api.MessageId;
-import java.util.Set;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import org.baton.api.MessageId;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.Command;

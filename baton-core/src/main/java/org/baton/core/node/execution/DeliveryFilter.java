@@ -241,7 +241,8 @@ final class DeliveryFilter {
           .streamUnorderedRuns()
           .filter(index -> senderIds.contains(block.getSenderId(index)))
           .forEach(
-              index -> ids.add(new MessageId(block.getSenderId(index), block.getFirstSequence(index))));
+              index ->
+                  ids.add(new MessageId(block.getSenderId(index), block.getFirstSequence(index))));
     }
     return ids;
   }

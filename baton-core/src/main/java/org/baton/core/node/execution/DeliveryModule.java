@@ -2,7 +2,6 @@ package org.baton.core.node.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import org.baton.api.MessageId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.baton.api.MessageId;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
 import org.baton.api.SwapRecord;

@@ -2,7 +2,6 @@ package org.baton.core.node.execution;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import org.baton.api.MessageId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.baton.api.MessageId;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.block.RunBatch;

@@ -2,7 +2,6 @@ package org.baton.core.node.flow;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import org.baton.core.timing.TimingConfig;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.core.credit.Window;
 import org.baton.core.state.Command.Credit;
+import org.baton.core.timing.TimingConfig;
 
 /** Turns the voters' reports into credits. Every node follows the pace, because any may lead. */
 final class CreditController {
