@@ -53,8 +53,6 @@ A variant with 4.5 s between 14 swaps of order and multicast together, on 4 core
 
 In the simulator, a module that adds 50 ms is refused after 1.9 s, or 2.9 s for multicast at 24 nodes. The upload that 20 s of shadow projected for `mesh` was within the test's 25% of the real one on each of five nodes.
 
-RESULTS
-
 ## Swaps beside lagging hosts
 
 The logs of two market opens on 40 machines have each member's time of execution. From the request's ordering to the commit, the 14 swaps took 0.6 to 2.6 s, and the last member executed the commit up to 1.5 s later.
