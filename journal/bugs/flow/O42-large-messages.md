@@ -4,6 +4,6 @@
 
 **Cause.** The target delay followed a latency that was weighted by bytes, and so rose to 500 ms.
 
-**Fix.** It follows the median sender: see [the pace](../../decisions/pace.md#large-messages-o42).
+**Fix.** It followed the median sender: see [the pace](../../decisions/pace.md#large-messages-o42). The [probe of the window](../../decisions/flow-control.md#a-target-delay-that-cannot-confirm-itself) has since replaced that estimator.
 
-**Tests.** `CreditControllerTest.targetDelayFollowsTheMedianSender`. The cost model shares a link evenly among connections, and showed medians of only 16 to 121 ms before the fix.
+**Tests.** `FlowControlTest.quietSenderDoesNotWaitBehindAQueueOfLargeMessages`, on links that are one FIFO each. The cost model shares a link evenly among connections, and showed medians of only 16 to 121 ms before the fix.

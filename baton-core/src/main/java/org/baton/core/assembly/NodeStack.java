@@ -103,8 +103,6 @@ public final class NodeStack {
             FixedModule.NODE_MEMBERS,
             context -> {
               context.subscribe(Group.SERVICE, new StandbyLinks(context, network));
-              context.subscribe(
-                  Group.SERVICE, new StaleFrames(context, network, network::getLinkedNodes));
               return new NodeMembersModule(context, local, delegate, log);
             });
     stack.install(
@@ -114,7 +112,13 @@ public final class NodeStack {
     stack.install(FixedModule.NODE_LIBRARY, delegate.libraryProxy()::apply);
     store =
         stack.install(
-            FixedModule.BLOCK_STORE, context -> new BlockStoreModule(context, local, true));
+            FixedModule.BLOCK_STORE, context -> {
+              var module = new BlockStoreModule(context, local, true);
+              context.subscribe(
+                  Group.SERVICE,
+                  new StaleFrames(context, network, module.getTail(), network::getLinkedNodes));
+              return module;
+            });
     StateHashes hashes = new StateHashes();
     replicatedLog =
         stack.install(FixedModule.LOG, context -> new ReplicatedLog(context, local, hashes));

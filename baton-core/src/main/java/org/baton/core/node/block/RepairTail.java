@@ -20,7 +20,7 @@ public final class RepairTail {
   private static final int HEAP_WEIGHT = 8;
 
   /** What a repair needs of a block. The other objects of a {@link Lane.Entry} become garbage. */
-  record StableEntry(long slotIndex, ByteBuf bytes, SentCopies copies) {}
+  record StableEntry(long slotIndex, ByteBuf bytes, SentCopies copies, long storedNanos) {}
 
   private final LongSupplier maxBytes;
   private final SequencedMap<BlockId, StableEntry> entries = new LinkedHashMap<>();
@@ -68,10 +68,15 @@ public final class RepairTail {
   void addBlock(long slotIndex, Lane.Entry entry) {
     if (slotIndex > startSlot && !entries.containsKey(entry.block.getId())) {
       entry.block.retain();
-      var stable = new StableEntry(slotIndex, entry.block.getBytes(), entry.copies);
+      var stable = new StableEntry(slotIndex, entry.block.getBytes(), entry.copies, entry.storedNanos);
       entries.put(entry.block.getId(), stable);
       blockBytes += computeCost(stable);
     }
+  }
+
+  /** Returns the time since the oldest block arrived, or 0. */
+  long getAgeNanos(long nowNanos) {
+    return entries.isEmpty() ? 0 : nowNanos - entries.firstEntry().getValue().storedNanos();
   }
 
   @Nullable StableEntry findEntry(BlockId id) {

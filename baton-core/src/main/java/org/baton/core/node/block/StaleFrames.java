@@ -12,6 +12,7 @@ import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Channel;
+import org.baton.spi.service.Clock;
 
 /**
  * Bounds the bulk queues to slow nodes. A queued block is the cheapest way to catch up, but once
@@ -23,18 +24,23 @@ public final class StaleFrames implements Group.Events {
   /** A younger block may follow the snapshot to which the node has skipped. */
   private static final long MAX_AGE_AFTER_SKIP_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
+  /** A node that keeps half of the group's rate works through a backlog of nearly this length. */
   private static final long MAX_AGE_NANOS = TimingConfig.DEFAULT.removalDeadlineNanos();
 
   record SkipNotice() {}
 
+  private final Clock clock;
   private final Network network;
+  private final RepairTail tail;
   private final Supplier<List<Peer>> sources;
   private final Channel<SkipNotice> channel;
   private List<Peer> slowNodes = List.of();
   private int level;
 
   /** {@code sources} supplies the nodes whose routes may lead to this one. */
-  public StaleFrames(ModuleContext context, Network network, Supplier<List<Peer>> sources) {
+  public StaleFrames(ModuleContext context, Network network, RepairTail tail, Supplier<List<Peer>> sources) {
+    this.clock = context.require(Clock.SERVICE);
+    this.tail = tail;
     this.network = network;
     this.sources = sources;
     this.channel =
@@ -53,7 +59,11 @@ public final class StaleFrames implements Group.Events {
 
   @Override
   public void onCheckpoint(Command.Checkpoint checkpoint) {
-    slowNodes.forEach(node -> network.discardBulkFrames(node, MAX_AGE_NANOS));
+    // A node cannot skip a block of the tail, and its repair would wait behind the whole queue.
+    if (tail.isFull()) {
+      long maxAgeNanos = Math.max(tail.getAgeNanos(clock.getNanos()), MAX_AGE_NANOS);
+      slowNodes.forEach(node -> network.discardBulkFrames(node, maxAgeNanos));
+    }
   }
 
   @Override
