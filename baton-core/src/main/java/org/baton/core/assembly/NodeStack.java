@@ -112,7 +112,8 @@ public final class NodeStack {
     stack.install(FixedModule.NODE_LIBRARY, delegate.libraryProxy()::apply);
     store =
         stack.install(
-            FixedModule.BLOCK_STORE, context -> {
+            FixedModule.BLOCK_STORE,
+            context -> {
               var module = new BlockStoreModule(context, local, true);
               context.subscribe(
                   Group.SERVICE,

@@ -37,7 +37,10 @@ final class SlowLinkQueueTest {
                 LOAD_LINE
                     .matcher(line)
                     .results()
-                    .map(it -> new Second(Integer.parseInt(it.group(1)), Integer.parseInt(it.group(2))))
+                    .map(
+                        it ->
+                            new Second(
+                                Integer.parseInt(it.group(1)), Integer.parseInt(it.group(2))))
                     .forEach(seconds::add),
             cluster -> {
               cluster.forbidEvictions();

@@ -68,7 +68,8 @@ public final class RepairTail {
   void addBlock(long slotIndex, Lane.Entry entry) {
     if (slotIndex > startSlot && !entries.containsKey(entry.block.getId())) {
       entry.block.retain();
-      var stable = new StableEntry(slotIndex, entry.block.getBytes(), entry.copies, entry.storedNanos);
+      var stable =
+          new StableEntry(slotIndex, entry.block.getBytes(), entry.copies, entry.storedNanos);
       entries.put(entry.block.getId(), stable);
       blockBytes += computeCost(stable);
     }

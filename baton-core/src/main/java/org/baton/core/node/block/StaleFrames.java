@@ -38,7 +38,8 @@ public final class StaleFrames implements Group.Events {
   private int level;
 
   /** {@code sources} supplies the nodes whose routes may lead to this one. */
-  public StaleFrames(ModuleContext context, Network network, RepairTail tail, Supplier<List<Peer>> sources) {
+  public StaleFrames(
+      ModuleContext context, Network network, RepairTail tail, Supplier<List<Peer>> sources) {
     this.clock = context.require(Clock.SERVICE);
     this.tail = tail;
     this.network = network;
