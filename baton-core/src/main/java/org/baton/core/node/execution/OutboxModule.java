@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.baton.api.MessageId;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.block.RunBatch;
@@ -213,8 +214,18 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   }
 
   @Override
-  public void onRunsDropped() {
-    resendAfterLoss(_ -> true);
+  public void onRunsDropped(Set<MessageId> firstMessages) {
+    // An earlier run may be lost too, which only a probe can show.
+    unorderedBatches.forEach(sent -> sent.pendingRoute = multicast::multicast);
+    for (SentBatch sent : unorderedBatches) {
+      if (sent.batch.getRuns().stream()
+          .map(run -> new MessageId(run.getSenderId(), run.getFirstSequence()))
+          .anyMatch(firstMessages::contains)) {
+        resendBatch(sent, multicast::multicast);
+      }
+    }
+    pollBackoff.reset();
+    resendLostBatches();
   }
 
   /** A skipped slot may have dropped runs, or recorded the takeover of their writer. */
