@@ -18,7 +18,6 @@ import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.schedule.Profile;
 import org.baton.simulator.schedule.RandomRun;
 import org.baton.simulator.schedule.RunSettings;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,22 +80,11 @@ final class SeedTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "H81: control records exhaust the reserve of a small log, and its delegate fails",
-      failure =
-          "Expecting empty but was: \\[(member_failed: [^,]* has no space for a record [^,]*,"
-              + " caused by [^,]*, )+no_deadlock: after 60 s without faults, [^:]*"
-              + "(, no_deadlock: member [^,]* has no space for a record [^,]*, caused by [^,]*)+\\]")
   void smallLogFailsNoDelegateWithAnotherSeed() {
     assertGapSeedPasses(282);
   }
 
   @Test
-  @KnownIssue(
-      value = "H81: with small logs, sends still wait a minute after the last fault",
-      failure =
-          "Expecting empty but was: \\[no_deadlock: after 60 s without faults,"
-              + " m\\S* sent \\d+ messages, and \\d+ are accepted\\]")
   void smallLogsStallNoSenderWithAnotherSeed() {
     assertGapSeedPasses(36);
   }
