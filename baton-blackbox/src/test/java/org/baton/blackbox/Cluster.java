@@ -123,11 +123,8 @@ final class Cluster implements AutoCloseable {
     return directory.resolve("data" + index + "-" + diskNumbers[index]);
   }
 
-  void startClient(int index) {
-    startClient(index, network.getAddresses());
-  }
-
-  void startClient(int index, List<String> seeds) {
+  /** Returns the start of the command of a JVM on the network of a client. */
+  static List<String> createJavaCommand(Network network, int index) {
     List<String> command = new ArrayList<>(network.getCommandPrefix(index));
     Collections.addAll(
         command,
@@ -136,6 +133,19 @@ final class Cluster implements AutoCloseable {
         // Many JVMs share few cores.
         "-XX:TieredStopAtLevel=1",
         "-XX:+UseSerialGC",
+        "-cp",
+        System.getProperty("java.class.path"));
+    return command;
+  }
+
+  void startClient(int index) {
+    startClient(index, network.getAddresses());
+  }
+
+  void startClient(int index, List<String> seeds) {
+    List<String> command = createJavaCommand(network, index);
+    Collections.addAll(
+        command,
         "-XX:-UsePerfData",
         "-Xmx512m",
         "-XX:MaxDirectMemorySize=5g",
@@ -143,8 +153,6 @@ final class Cluster implements AutoCloseable {
         "-Djdk.net.hosts.file=" + directory.resolve("hosts"),
         "-Dorg.slf4j.simpleLogger.showDateTime=true",
         "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
-        "-cp",
-        System.getProperty("java.class.path"),
         Main.class.getName(),
         "client",
         "--driven",

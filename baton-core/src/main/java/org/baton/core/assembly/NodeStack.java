@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.node.block.BlockStoreModule;
+import org.baton.core.node.block.StaleFrames;
 import org.baton.core.node.durability.DurabilityModule;
 import org.baton.core.node.execution.BarrierBatcher;
 import org.baton.core.node.execution.DeliveryModule;
@@ -111,7 +112,14 @@ public final class NodeStack {
     stack.install(FixedModule.NODE_LIBRARY, delegate.libraryProxy()::apply);
     store =
         stack.install(
-            FixedModule.BLOCK_STORE, context -> new BlockStoreModule(context, local, true));
+            FixedModule.BLOCK_STORE,
+            context -> {
+              var module = new BlockStoreModule(context, local, true);
+              context.subscribe(
+                  Group.SERVICE,
+                  new StaleFrames(context, network, module.getTail(), network::getLinkedNodes));
+              return module;
+            });
     StateHashes hashes = new StateHashes();
     replicatedLog =
         stack.install(FixedModule.LOG, context -> new ReplicatedLog(context, local, hashes));
@@ -154,6 +162,7 @@ public final class NodeStack {
         FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));
     recovery = new TakeoverLog(log, snapshots, liveness);
     store.setBlockLog(log);
+    network.setTermHandler(store::recordNewDelegate);
     store.setObserver(replacement.getComparer().getLiveMeter());
     services.abandonWhen(this::isDeposed);
     services.start();

@@ -35,7 +35,7 @@ final class RecoveryTrigger {
   private static final long NEVER = Long.MAX_VALUE / 2;
 
   /** A stall of this length only causes a probe, so it need not grow with the round trip. */
-  private static final long SUSPICION_NANOS = TimingConfig.DEFAULT.getResponseTimeoutNanos();
+  private static final long SUSPICION_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos() / 2;
 
   private enum Scope {
     WITNESSED_NODES,
@@ -59,9 +59,13 @@ final class RecoveryTrigger {
   private long majoritySinceNanos = NEVER;
   private long sealedSinceNanos = NEVER;
   private long lastProbeNanos;
+  private long lastMajorityProbeNanos;
 
   /** The last ordered message when this node last tried to open a round. */
   private long recoveryIndex = -1;
+
+  private long recoveryEpoch;
+  private long recoveryNanos;
 
   /** The highest executed slot in any status, and when it was first seen. */
   private long reportedSlot;
@@ -117,7 +121,7 @@ final class RecoveryTrigger {
     }
     long tickNanos = timing.getNanosUntilTick(clock.getNanos());
     if (scope == Scope.ALL_NODES) {
-      timer.schedule(tickNanos);
+      timer.schedule(stallNanos < SUSPICION_NANOS ? SUSPICION_NANOS - stallNanos : tickNanos);
       recoverIfStalled(progress, timing);
     } else {
       timer.schedule(Math.max(timing.getStallTimeoutNanos() - stallNanos, tickNanos));
@@ -167,6 +171,8 @@ final class RecoveryTrigger {
         || nowNanos - sealedSinceNanos > timing.getRecoveryTimeoutNanos()
         || (stallNanos >= SUSPICION_NANOS && stallNanos >= getTimeoutNanos(progress, timing))) {
       recoveryIndex = group.getOrderedIndex();
+      recoveryEpoch = progress.promisedRound().epoch();
+      recoveryNanos = nowNanos;
       log.recover(new Command.Recover(getRoster().getSelf().id(), listDemotions()), sealedTerm);
     }
   }
@@ -176,8 +182,12 @@ final class RecoveryTrigger {
    * arrive much later by repair, although the statuses of other nodes have already shown them.
    */
   private long findProgressNanos(GroupLog.Progress progress) {
-    if (liveness.getUnansweredNanos(getRoster().getLeader()) < SUSPICION_NANOS) {
+    if (liveness.getUnansweredNanos(getRoster().getLeader()) < getGapTimeoutNanos()) {
       return progress.lastProgressNanos();
+    }
+    if (isLeaderSuspectedByOthers() || isRecoveryVoid(progress)) {
+      return Math.min(
+          progress.lastProgressNanos(), transport.getLastHeardNanos(getRoster().getLeader()));
     }
     for (Status status : statuses.getFreshStatuses().values()) {
       if (status.executedSlot() > reportedSlot) {
@@ -188,6 +198,21 @@ final class RecoveryTrigger {
     return log.getDecidedIndex() <= reportedSlot && liveness.isOverdue(getRoster().getLeader())
         ? Math.min(progress.lastProgressNanos(), reportedNanos)
         : progress.lastProgressNanos();
+  }
+
+  /** This node's round has decided a view change of the leader, which voids the opening slot. */
+  private boolean isRecoveryVoid(GroupLog.Progress progress) {
+    return progress.promisedRound().epoch() == recoveryEpoch + 1
+        && transport.getLastHeardNanos(getRoster().getLeader()) < recoveryNanos;
+  }
+
+  /** The cause of the leader's silence is then not just its link to this node. */
+  private boolean isLeaderSuspectedByOthers() {
+    Peer leader = getRoster().getLeader();
+    return liveness.isSuspected(leader)
+        && statuses.getFreshStatuses().entrySet().stream()
+            .filter(it -> !it.getKey().equals(getRoster().getSelf()))
+            .anyMatch(it -> it.getValue().suspectIds().contains(leader.id()));
   }
 
   /** Each round that fails to open doubles the timeout, because a recovery adds load. */
@@ -217,24 +242,35 @@ final class RecoveryTrigger {
   }
 
   /**
-   * Tells whether the node that the log waits for has ignored a probe, although a majority has
-   * answered a later one. Sends those probes if the periodic ones would come later.
+   * Tells whether the node that the log waits for {@link #hasFailed}. Sends the probes for that if
+   * the periodic ones would come later.
    */
   private boolean verifyFailure(Peer responsible, TimingConfig timing) {
-    boolean isOverdue = liveness.isOverdue(responsible);
-    if (liveness.listSilentNodes().contains(responsible)
-        || (isOverdue && liveness.getSilenceNanos(responsible) > 0)) {
+    if (hasFailed(responsible)) {
       return true;
     }
-    long recentNanos = clock.getNanos() - SUSPICION_NANOS;
-    if (transport.getLastHeardNanos(responsible) <= recentNanos) {
+    if (transport.getLastHeardNanos(responsible) > clock.getNanos() - SUSPICION_NANOS) {
+      return false;
+    }
+    long unansweredNanos = liveness.getUnansweredNanos(responsible);
+    if (unansweredNanos == 0 && isProbeDue(lastProbeNanos)) {
+      lastProbeNanos = clock.getNanos();
+      liveness.probeNow(List.of(responsible));
+    } else if (2 * unansweredNanos >= getGapTimeoutNanos()
+        && liveness.getSilenceNanos(responsible) == 0
+        && isProbeDue(lastMajorityProbeNanos)) {
+      // The answers arrive before the first probe is overdue.
+      lastMajorityProbeNanos = clock.getNanos();
+      liveness.probeNow(getRoster().getMembers());
+    }
+    if (unansweredNanos > 0) {
       timer.schedule(2 * timing.getBatchDelayNanos());
-      if (clock.getNanos() - lastProbeNanos > timing.getResponseTimeoutNanos()) {
-        lastProbeNanos = clock.getNanos();
-        liveness.probeNow(isOverdue ? getRoster().getMembers() : List.of(responsible));
-      }
     }
     return false;
+  }
+
+  private boolean isProbeDue(long previousNanos) {
+    return clock.getNanos() - previousNanos > liveness.getTiming().getResponseTimeoutNanos();
   }
 
   /** A node without a link to this one is not yet silent, but must not become a standby. */
@@ -249,7 +285,14 @@ final class RecoveryTrigger {
   }
 
   private boolean isAnswering(Peer node) {
-    return liveness.isResponsive(node) && !liveness.isOverdue(node);
+    return liveness.isResponsive(node) && !liveness.isOverdue(node) && !hasFailed(node);
+  }
+
+  /** It has ignored a probe, although a majority has answered a later one. */
+  private boolean hasFailed(Peer node) {
+    return liveness.isDown(node)
+        || (liveness.getSilenceNanos(node) > 0
+            && (liveness.isOverdue(node) || liveness.isSuspected(node)));
   }
 
   private long getGapTimeoutNanos() {

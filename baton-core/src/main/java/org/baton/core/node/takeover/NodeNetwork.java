@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.core.service.DelegateAddress;
@@ -72,6 +73,11 @@ public final class NodeNetwork implements Network {
   }
 
   @Override
+  public void discardBulkFrames(Peer node, long maxAgeNanos) {
+    network.discardBulkFrames(directory.getDelegate(node), maxAgeNanos);
+  }
+
+  @Override
   public ByteBufAllocator getAllocator() {
     return network.getAllocator();
   }
@@ -93,6 +99,11 @@ public final class NodeNetwork implements Network {
       network.flush();
       discardPendingFrames();
     }
+  }
+
+  /** See {@link DelegateDirectory#setTermHandler}. */
+  public void setTermHandler(Consumer<Peer> handler) {
+    directory.setTermHandler(handler);
   }
 
   public void discardPendingFrames() {
@@ -126,7 +137,7 @@ public final class NodeNetwork implements Network {
     }
   }
 
-  List<Peer> getLinkedNodes() {
+  public List<Peer> getLinkedNodes() {
     return linkedNodes;
   }
 

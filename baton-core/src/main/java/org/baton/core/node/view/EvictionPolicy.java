@@ -151,9 +151,11 @@ final class EvictionPolicy {
    */
   List<Removal> listImpendingRemovals(Membership membership, Roster roster) {
     long minNanos = getEvictionTiming().getPreparationGapNanos();
+    // The observers' reports may arrive well after the latest time for the eviction.
     long maxNanos =
-        getEvictionTiming().getEvictionGapNanos(Long.MAX_VALUE)
-            + liveness.getTiming().getGracePeriodNanos()
+        Math.max(
+                getEvictionTiming().getEvictionGapNanos(Long.MAX_VALUE),
+                liveness.getTiming().removalDeadlineNanos() / 2)
             + liveness.getMinRoundTripNanos();
     return liveness.getMinRoundTripNanos() < liveness.getTiming().getHeartbeatIntervalNanos()
         ? List.of()
