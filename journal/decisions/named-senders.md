@@ -48,7 +48,20 @@ That made them runs without an index, which [exposed an assumption of the credit
 
 ## Measurements
 
-BENCH
+40 members on four hosts of one 32-core machine, 300,000 FIX messages/s of 395 B, compression ratio 3.0, alternating runs of commit 92c28ced. In the named runs every message has a name of 14 bytes, and every receiver reads it.
+The hypervisor took much of the CPU time, so **the latencies are inconclusive**. All invariants held in all runs.
+
+| Run | Steal | p50, ms | p99, ms | CPU seconds per million deliveries |
+| --- | --- | --- | --- | --- |
+| Unnamed | 49% | 633 | 9,060 | 0.95, at only 258,000/s |
+| Named | 32% | 36 | 116 | 1.12 |
+| Unnamed | 39% | 32 | 83 | 1.03 |
+| Named | 4% | 4.8 | 21.6 | 1.29 |
+| Unnamed | 1% | 4.5 | 9.0 | 1.21 |
+| Named | 22% | 17 | 40 | 1.23 |
+
+The two quietest runs suggest 6% more CPU time, like the added bytes. In the named one, most of the higher p99 is in the sync stage. The cost to a group without names was not measured by itself:
+its blocks are unchanged, and it has one more comparison for each send and each delivery.
 
 One member's sends through the Java API: four members in one JVM on two nodes, with TLS and archives, random payloads, 16 cores of a shared machine.
 Each figure is 1.2 s of sends; these are the second and third rounds, since the first includes compilation.
@@ -63,6 +76,9 @@ Each figure is 1.2 s of sends; these are the second and third rounds, since the 
 
 An opening took 2.3 to 2.4 ms at the median, and an unnamed send 1.9 to 2.0 ms. Python's `benchmark.py`, one run each on the same cores, unnamed and named:
 121,000 and 141,000 messages/s of 200 B, 5,152 and 5,660 of 64 KiB, and 375 and 331 of 1 MiB. The differences have both signs, so they are within the noise of one run.
+
+Gateways that resend from their logs were killed 100 times in each of two runs of `test_named_senders.py`, and no order was doubled or lost. The first had 1,334,755 orders and the test's three faults.
+The second had 1,641,574 orders, and each kill also took the member's JVM.
 
 ## What stands in the way
 
