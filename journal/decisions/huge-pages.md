@@ -8,7 +8,7 @@ that a thread touches, and not its instructions. Two earlier tests of huge pages
 ## Method
 
 20 members on four hosts at 300,000 FIX messages/s, on 16 CPUs of a busy virtual machine with 1.2 to 1.4 cores of steal time. The options rotate over the followers of one run, so all meet the same noise.
-A figure is the mean of three to five followers, in ms of CPU time per second, from `schedstat`. The members of a run differed by up to 9% within one option. Senders have unequal loads, so their figures are weak.
+A figure is the mean of three to five followers, in ms of CPU time per second, from `schedstat`. The lowest follower of an option was at most 4% below that mean. Senders have unequal loads, so their figures are weak.
 
 | Run | Option | Delivery thread | Sender, median | Compilers in all, s |
 | --- | --- | --- | --- | --- |
