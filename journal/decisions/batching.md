@@ -74,4 +74,4 @@ It then settled at 10 to 14 ms, with a p50 of 48 to 55 ms against 74 to 81. **40
 
 ## What is left
 
-By the rules, a message waits about 1.3 intervals, of 6 ms with 32 nodes. The leader's socket writes set that interval, so the next step is a leader that relays no blocks, or a cheaper fan-out. [Relays](relays.md) are that, from 33 nodes on.
+By the rules, a message waits about 1.3 intervals, of 6 ms with 32 nodes. The leader's socket writes set that interval, so the next step is a leader that relays no blocks, or a cheaper fan-out. [Relays](relays.md) were slower on 40 machines.

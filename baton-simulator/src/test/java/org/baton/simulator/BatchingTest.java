@@ -128,7 +128,7 @@ final class BatchingTest {
   @Test
   void archiveBehindARelayGetsOnlyTheDecisionFromTheLeader() {
     RestartScripts.runScript(
-        ClusterSettings.of(34).withArchive(new ClusterSettings.Archive(5, 1 << 20)),
+        ClusterSettings.of(42).withArchive(new ClusterSettings.Archive(5, 1 << 20)),
         cluster -> {
           cluster.getWorkload().stop();
           List<SimulatedMember> archives = new ArrayList<>(RestartScripts.listArchiving(cluster));

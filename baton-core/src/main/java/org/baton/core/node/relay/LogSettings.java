@@ -12,7 +12,7 @@ import org.baton.spi.Parameters;
  * that a swap changes them on all members at one slot.
  *
  * @param minIntervalNanos the shortest time between slots, however little they cost
- * @param groupSize the number of nodes per relay, or {@link RelayGroups#AUTOMATIC_GROUP_SIZE}
+ * @param groupSize the number of members per relay
  * @param minRelayTimeoutNanos see {@link RelayTimeout}
  */
 public record LogSettings(long minIntervalNanos, int groupSize, long minRelayTimeoutNanos) {
@@ -22,7 +22,7 @@ public record LogSettings(long minIntervalNanos, int groupSize, long minRelayTim
     parameters.getInt("window", 1, 1, 16);
     return new LogSettings(
         MICROSECONDS.toNanos(parameters.getInt("interval_us", 0, 0, 100_000)),
-        parameters.getInt("group_size", RelayGroups.AUTOMATIC_GROUP_SIZE, 2, 64),
+        parameters.getInt("group_size", RelayGroups.DEFAULT_GROUP_SIZE, 2, 64),
         MILLISECONDS.toNanos(parameters.getInt("relay_timeout_ms", 20, 1, 1000)));
   }
 

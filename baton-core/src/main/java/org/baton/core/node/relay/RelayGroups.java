@@ -12,21 +12,10 @@ import org.baton.spi.Roster;
  * all nodes of a small roster, and groups without an eligible node are reached directly.
  */
 public final class RelayGroups {
-  /** Selects the group size by the number of nodes. */
-  static final int AUTOMATIC_GROUP_SIZE = 0;
+  static final int DEFAULT_GROUP_SIZE = 16;
 
-  private static final int LARGE_GROUP_SIZE = 16;
-
-  /** A relay then has about as many children as the proposer. See journal/decisions/relays.md. */
-  private static final int SMALL_GROUP_SIZE = 8;
-
-  private static final int SMALL_GROUP_LEVEL = 2;
-
-  /** Up to this many nodes, the shorter interval of relays is not worth its CPU time. */
-  private static final int MAX_DIRECT_MEMBER_COUNT = 32;
-
-  /** Likewise below {@link #SMALL_GROUP_LEVEL}, where a relay has more children. */
-  private static final int MAX_DIRECT_MEMBER_COUNT_AT_LEVEL_1 = 40;
+  /** Up to this many nodes, one more hop costs more than the proposer's extra messages. */
+  private static final int MAX_DIRECT_MEMBER_COUNT = 40;
 
   /** Up to this many nodes, a link from each to the coordinators costs less than a second hop. */
   public static final int MAX_COORDINATOR_LINK_COUNT = 128;
@@ -35,29 +24,21 @@ public final class RelayGroups {
   private static final int CONNECTED_RELAY_COUNT = 2;
 
   private final Roster roster;
-  private final int groupSize;
   private final List<List<Peer>> groups;
   private final List<Peer> relays;
   private final List<Peer> directMembers;
   private final List<Peer> proposerChildren;
   private final List<Peer> neighbors;
 
-  RelayGroups(Roster roster, int requestedGroupSize) {
-    boolean allowsSmallGroups = roster.getLevel() >= SMALL_GROUP_LEVEL;
-    int nodeCount = roster.getMembers().size();
-    int maxDirectCount =
-        allowsSmallGroups ? MAX_DIRECT_MEMBER_COUNT : MAX_DIRECT_MEMBER_COUNT_AT_LEVEL_1;
-    int defaultSize =
-        allowsSmallGroups && nodeCount <= MAX_COORDINATOR_LINK_COUNT
-            ? SMALL_GROUP_SIZE
-            : LARGE_GROUP_SIZE;
-    this.groupSize = requestedGroupSize == AUTOMATIC_GROUP_SIZE ? defaultSize : requestedGroupSize;
+  RelayGroups(Roster roster, int groupSize) {
     this.roster = roster;
     this.groups = listGroups(roster, groupSize);
     List<Peer> selectedRelays = new ArrayList<>();
     List<Peer> direct = new ArrayList<>(roster.getCoordinators());
     for (List<Peer> group : groups) {
-      if (nodeCount > maxDirectCount && group.size() > 1 && roster.isEligible(group.getFirst())) {
+      if (roster.getMembers().size() > MAX_DIRECT_MEMBER_COUNT
+          && group.size() > 1
+          && roster.isEligible(group.getFirst())) {
         selectedRelays.add(group.getFirst());
       } else {
         direct.addAll(group);
@@ -74,7 +55,7 @@ public final class RelayGroups {
    * Returns the groups, none empty, without the coordinators. Each is in the order of its relays.
    */
   public static List<List<Peer>> listGroups(Roster roster) {
-    return listGroups(roster, LARGE_GROUP_SIZE).stream().filter(it -> !it.isEmpty()).toList();
+    return listGroups(roster, DEFAULT_GROUP_SIZE).stream().filter(it -> !it.isEmpty()).toList();
   }
 
   /** High positions come first, because the multicast modules take writers from the low ones. */
@@ -101,11 +82,6 @@ public final class RelayGroups {
   /** Returns the direct members and the relays. */
   List<Peer> getProposerChildren() {
     return proposerChildren;
-  }
-
-  /** Returns the most nodes to which a relay forwards a slot. */
-  int getRelayChildCount() {
-    return relays.isEmpty() ? 0 : groupSize - 1;
   }
 
   /** Returns the nodes to which this node forwards a slot if the proposer requests that. */

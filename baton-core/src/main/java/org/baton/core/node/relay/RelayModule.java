@@ -192,7 +192,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     List<Peer> formerRelays = new ArrayList<>(groups == null ? List.of() : groups.getRelays());
     groups = new RelayGroups(routingRoster, requireNonNull(settings).groupSize());
     decisionSender.setRelays(groups.getRelays());
-    cost.setChildCounts(groups.getProposerChildren().size(), groups.getRelayChildCount());
+    cost.setChildCount(groups.getProposerChildren().size());
     links.keepConnected(Links.Purpose.SLOTS, groups.listStandbyPeers());
     List<Peer> newRelays = new ArrayList<>(groups.getRelays());
     newRelays.removeAll(formerRelays);

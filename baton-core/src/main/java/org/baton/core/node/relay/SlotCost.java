@@ -4,9 +4,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Measures for how long a slot occupies the proposer's protocol thread, or the cores that its
- * followers share. Both are elapsed times, so they include waits for a core. A relay's time follows
- * from the proposer's, by their numbers of children.
+ * Measures for how long a slot occupies the proposer's protocol thread, which is the busiest one,
+ * or the cores that its followers share. Both are elapsed times, so they include waits for a core.
  */
 final class SlotCost {
   /** A slot, a vote and a decision each take a system call. */
@@ -18,10 +17,6 @@ final class SlotCost {
   /** An estimate moves towards each sample by this fraction of itself, and so tracks the median. */
   private static final int STEP_DIVISOR = 16;
 
-  /** Unlike the proposer, a relay also forwards blocks. */
-  private static final int RELAY_CHILD_WEIGHT = 2;
-
-  private double relayFactor = 1;
   private long minNanos = MIN_NANOS_PER_CHILD;
   private long threadNanos;
   private long wakeUpNanos;
@@ -32,11 +27,8 @@ final class SlotCost {
     return Math.max(minNanos, Math.max(threadNanos, wakeUpNanos));
   }
 
-  void setChildCounts(int proposerChildCount, int relayChildCount) {
-    int ownCount = Math.max(proposerChildCount, 1);
-    int busiestCount = Math.max(ownCount, RELAY_CHILD_WEIGHT * relayChildCount);
-    relayFactor = (double) busiestCount / ownCount;
-    minNanos = Math.min(busiestCount * MIN_NANOS_PER_CHILD, MAX_NANOS);
+  void setChildCount(int childCount) {
+    minNanos = Math.min(Math.max(childCount, 1) * MIN_NANOS_PER_CHILD, MAX_NANOS);
   }
 
   /** Only such turns count, because a longer interval would not reduce the work of the others. */
@@ -52,7 +44,7 @@ final class SlotCost {
   /** The median follower waits {@code wakeUpDelayNanos}, for half of the followers' work. */
   void recordProposal(long wakeUpDelayNanos) {
     wakeUpNanos = updateEstimate(wakeUpNanos, 2 * wakeUpDelayNanos);
-    threadNanos = updateEstimate(threadNanos, (long) (relayFactor * (double) slotThreadNanos));
+    threadNanos = updateEstimate(threadNanos, slotThreadNanos);
     slotThreadNanos = 0;
     markSlotTurn();
   }

@@ -1,7 +1,6 @@
 package org.baton.core.node.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.baton.core.node.relay.RelayGroups.AUTOMATIC_GROUP_SIZE;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,8 +13,6 @@ import org.baton.api.Peer;
 import org.baton.api.Roles;
 import org.baton.spi.Roster;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class RelayGroupsTest {
   @Test
@@ -27,20 +24,15 @@ class RelayGroupsTest {
       List<Peer> demoted = new ArrayList<>(members.subList(0, voterCount));
       Collections.shuffle(demoted, random);
       demoted.subList(random.nextInt(voterCount), voterCount).clear();
-      int level = 1 + trial % 2;
-      Function<Peer, Roster> rosters =
-          createRosters(members, voterCount, demoted).andThen(it -> it.withLevel(level));
+      Function<Peer, Roster> rosters = createRosters(members, voterCount, demoted);
       Roster roster = rosters.apply(rosters.apply(members.getFirst()).getLeader());
-      RelayGroups groups = new RelayGroups(roster, AUTOMATIC_GROUP_SIZE);
+      RelayGroups groups = new RelayGroups(roster, 16);
 
       List<Peer> reached = new ArrayList<>(groups.getDirectMembers());
       reached.add(roster.getSelf());
       for (Peer relay : groups.getRelays()) {
-        List<Peer> children =
-            new RelayGroups(rosters.apply(relay), AUTOMATIC_GROUP_SIZE).getNeighbors();
-        assertThat(children)
-            .hasSizeLessThan(16)
-            .hasSizeLessThanOrEqualTo(groups.getRelayChildCount());
+        List<Peer> children = new RelayGroups(rosters.apply(relay), 16).getNeighbors();
+        assertThat(children).hasSizeLessThan(16);
         reached.add(relay);
         reached.addAll(children);
       }
@@ -63,14 +55,9 @@ class RelayGroupsTest {
     }
   }
 
-  @ParameterizedTest(name = "level {0}, {1} nodes")
-  @CsvSource({"1, 40, 0", "1, 48, 3", "2, 32, 0", "2, 40, 5", "2, 128, 16", "2, 144, 9"})
-  void relayCountFollowsTheLevelAndTheNumberOfNodes(int level, int nodeCount, int expectedCount) {
-    List<Peer> members = createMembers(nodeCount);
-    Roster roster = createRosters(members, nodeCount, List.of()).apply(members.getFirst());
-
-    assertThat(new RelayGroups(roster.withLevel(level), AUTOMATIC_GROUP_SIZE).getRelays())
-        .hasSize(expectedCount);
+  @Test
+  void smallGroupHasNoRelays() {
+    assertThat(listRelays(createMembers(40), List.of())).isEmpty();
   }
 
   private static List<Peer> listRelays(List<Peer> voters, List<Peer> demoted) {

@@ -36,17 +36,6 @@ final class SlotCostTest {
   }
 
   @Test
-  void relayWithOverHalfOfTheProposersChildrenSetsTheCost() {
-    cost.setChildCounts(5, 15);
-    recordSlots(200, MILLISECOND, 0);
-    assertThat(cost.getNanos()).isEqualTo(6 * MILLISECOND);
-
-    cost.setChildCounts(18, 7);
-    recordSlots(200, MILLISECOND, 0);
-    assertThat(cost.getNanos()).isEqualTo(MILLISECOND);
-  }
-
-  @Test
   void starvedProposerHasABoundedCost() {
     recordSlots(500, 1000 * MILLISECOND, 0);
 
