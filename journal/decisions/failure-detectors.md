@@ -61,7 +61,7 @@ The fixed rule is now nearly as fast as any verification, so a suspicion hastens
 
 ### Decisions on silence
 
-The [design review](code-review.md) counted 11, and the goal is 4. **It is missed: we count 10.** The thresholds of 2 and 2.5 s are gone, and followers share the nodes' rule, but they keep their own measurement.
+The design review of 0.3.0 counted 11, and the goal is 4. **It is missed: we count 10.** The thresholds of 2 and 2.5 s are gone, and followers share the nodes' rule, but they keep their own measurement.
 
 | Measurement | Users |
 | --- | --- |

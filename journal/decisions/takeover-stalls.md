@@ -19,9 +19,10 @@ The traces ran with 20 or 25 members on 5 hosts, at 200,000 FIX messages/s of 39
 | A leaving leader changed the view and then stopped, so the whole group waited for a cold successor | 135 ms | Its node is demoted first, like a drained host. That handover added about 10 ms |
 | A leaver's successor noticed the exit at its next poll | Up to 10 ms | The leaver resigns, which wakes it |
 
-The highest latency at any unaffected member, in ms. These are single runs, and the first has 25 members, the others 20. The changes were measured in these groups, not singly.
+The highest latency at any unaffected member, in ms. These are single runs, and the first has 25 members, the others 20. The changes were measured in two steps, not singly.
+The first step lacked the wider window and the deferred resend, probed after 20 ms, and had the bug of the resignation that is described below. The last run had an allocation recording on.
 
-| Event | Before | The first, second, fourth and last two rows, and a probe after 20 ms | All |
+| Event | Before | The first step | All |
 | --- | --- | --- | --- |
 | A delegate is paused | 237 | 171 | 171 |
 | The leader is paused | 259 | 204 | 215 |
