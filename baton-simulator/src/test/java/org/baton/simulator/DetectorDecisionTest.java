@@ -121,12 +121,16 @@ final class DetectorDecisionTest {
         cluster -> {
           cluster.forbidEvictions();
           List<SimulatedMember> ordinary = Scripts.listOrdinary(cluster);
+          List<SimulatedMember> demotedInPause = new ArrayList<>();
           for (SimulatedMember member : ordinary) {
             cluster.getFaults().pause(member, Duration.ofMillis(110));
             cluster.runFor(Duration.ofMillis(130));
+            if (listDemoted(Scripts.getLeader(cluster)).contains(member.getSelf())) {
+              demotedInPause.add(member);
+            }
           }
 
-          assertThat(listDemoted(Scripts.getLeader(cluster))).hasSize(1);
+          assertThat(demotedInPause).containsExactly(ordinary.getFirst());
         });
   }
 

@@ -103,8 +103,8 @@ final class MemberNamingTest {
         settings,
         cluster -> {
           SimulatedMember creator = Scripts.getLeader(cluster);
-          cluster.getFaults().leave(creator);
-          awaitCondition(cluster, () -> !creator.isRunning(), TIMEOUT);
+          cluster.getFaults().crash(creator, false);
+          awaitCondition(cluster, () -> Scripts.isRemoved(cluster, creator), TIMEOUT);
           cluster.runFor(Duration.ofSeconds(1));
           SimulatedMember leader = Scripts.getLeader(cluster);
           assertThat(leader.getSelf().host()).isEqualTo(creator.getSelf().host());

@@ -17,21 +17,30 @@ public final class DrainedNodes {
 
   /** They take roles again while no other node is eligible. */
   public static List<Peer> listNodes(GroupState state, Roster roster, Statuses statuses) {
+    List<Peer> leaving = listNodesWithLeavingDelegates(state, statuses);
+    // If the others are no majority, each slot waits for one of these nodes anyway.
+    boolean drainsLeavers = roster.isMajority(node -> !leaving.contains(node));
     List<Peer> drained =
-        state.membership().nodes().stream()
-            .filter(node -> node.voting() && isDrained(node, state, statuses))
-            .map(Node::toPeer)
+        roster.getVoters().stream()
+            .filter(
+                node ->
+                    state.settings().drainedHosts().contains(node.host())
+                        || (drainsLeavers && leaving.contains(node)))
             .toList();
     return roster.getVoters().stream().filter(roster::isEligible).allMatch(drained::contains)
         ? List.of()
         : drained;
   }
 
-  private static boolean isDrained(Node node, GroupState state, Statuses statuses) {
-    return state.settings().drainedHosts().contains(node.delegate().host())
-        || statuses
-            .findFreshReport(node.delegate().id())
-            .filter(ObservedMember::isLeaving)
-            .isPresent();
+  private static List<Peer> listNodesWithLeavingDelegates(GroupState state, Statuses statuses) {
+    return state.membership().nodes().stream()
+        .filter(
+            node ->
+                statuses
+                    .findFreshReport(node.delegate().id())
+                    .filter(ObservedMember::isLeaving)
+                    .isPresent())
+        .map(Node::toPeer)
+        .toList();
   }
 }
