@@ -32,6 +32,8 @@ public final class HistoryFeed {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
 
   /**
+   * The end of the history, as this member knows it.
+   *
    * @param state the last one that no crash can undo
    * @param end the last durable slot that is archived
    * @param isCurrent slots keep becoming durable, as they do in an idle group too
