@@ -32,7 +32,7 @@ public final class HistoryFeed {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
 
   /**
-   * The end of the history, as this member knows it.
+   * The end of the history that readers may get.
    *
    * @param state the last one that no crash can undo
    * @param end the last durable slot that is archived
