@@ -30,7 +30,8 @@ In each, the group waited for one node that could not hold the next slot.
 
 Keeping only the bytes free for the copy failed the script: they were in two pieces. A limit of 0 instead of the lowest one made the leader's flow control divide by zero.
 
-**What remains.** A block in these seeds takes a quarter of the log, and at most a twenty-seventh of a real one. The six seeds pass, but the other 294 were not run again. The log is still freed only from its start.
+**What remains.** A block in these seeds takes a quarter of the log, and at most a twenty-seventh of a real one. The six seeds pass, and the other 294 were not run again. Of 56 seeds with 5 to 10 members and up to 7 on a host, one still stalled until its
+stopped members resumed: they pinned 40% of the log, and the rest could not hold the node's own 306 KB, their copy and the next slot. So H81 stays open for that. The log is still freed only from its start.
 Freeing single chunks would end all copies, but readers find records through an unbroken chain of segments.
 
 Archive seed 5100163 of commit 8de5514c was not examined.

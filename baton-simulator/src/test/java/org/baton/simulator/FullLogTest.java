@@ -14,6 +14,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A full log only makes senders wait. A smaller log stands for the pins of stopped processes. */
@@ -70,13 +71,26 @@ final class FullLogTest {
   /** The log is freed from its start, so its oldest block must be copied before it is full. */
   @Test
   void largeUnorderedBlockDoesNotRetainTheRecordsThatFollowIt() {
+    assertOutlastsUnorderedBlock(1536 << 10);
+  }
+
+  /** The small log stands for one of which stopped members pin the rest. */
+  @Test
+  @KnownIssue(
+      value = "H81: the group waits for a node whose log cannot hold the next block",
+      failure = "timeout of PT15S for: condition")
+  void logWithoutSpaceForALargeBlockStallsNoSender() {
+    assertOutlastsUnorderedBlock(448 << 10);
+  }
+
+  private static void assertOutlastsUnorderedBlock(long logBytes) {
     assertPasses(
         ClusterSettings.of(5).withHostCount(3),
         cluster -> {
           List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1, 4);
           SimulatedMember writer = senders.getLast();
           List<SimulatedMember> host = senders.subList(1, 3);
-          host.forEach(it -> setLogBytes(cluster, it, 1536 << 10));
+          host.forEach(it -> setLogBytes(cluster, it, logBytes));
           cluster.runFor(Duration.ofMillis(500));
           cluster.getFaults().crash(cluster.getMembers().get(2), true);
           cluster.runFor(Duration.ofSeconds(5));
