@@ -43,6 +43,7 @@ public final class Window {
   private long maxCost = Long.MAX_VALUE;
   private long updateNanos;
   private long releaseNanos;
+  private long holdEndNanos = Long.MIN_VALUE;
   private long idleCostPerVoter = MIN_COST_PER_VOTER;
 
   /** With longer slots, the window needs more and grows more slowly. */
@@ -57,6 +58,11 @@ public final class Window {
   /** Every node must be able to hold the whole window. */
   public void setMaxCost(long cost) {
     maxCost = cost;
+  }
+
+  /** The window does not shrink before {@code endNanos}, unless its floor or its maximum does. */
+  public void holdUntil(long endNanos) {
+    holdEndNanos = endNanos;
   }
 
   public void recordDurable(long index, long nowNanos) {
@@ -81,10 +87,12 @@ public final class Window {
     long activeNanos =
         Math.clamp(releaseNanos + targetDelayNanos / 3 - updateNanos, 0, nowNanos - updateNanos);
     double peakDecay =
-        StrictMath.exp(
-            isFilled || getLagNanos(nowNanos) > targetDelayNanos
-                ? (double) -activeNanos / targetDelayNanos
-                : -Math.min(elapsedNanos, (double) targetDelayNanos) / PEAK_DECAY_NANOS);
+        nowNanos < holdEndNanos
+            ? 1
+            : StrictMath.exp(
+                isFilled || getLagNanos(nowNanos) > targetDelayNanos
+                    ? (double) -activeNanos / targetDelayNanos
+                    : -Math.min(elapsedNanos, (double) targetDelayNanos) / PEAK_DECAY_NANOS);
     double decay = StrictMath.exp(-elapsedNanos / targetDelayNanos);
     // A late batch that is released at once shows the rate of its whole wait.
     double weight = (double) targetDelayNanos / Math.max(getLagNanos(nowNanos), targetDelayNanos);
