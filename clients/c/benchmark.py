@@ -50,7 +50,7 @@ def run_benchmark(payload_bytes: int, message_count: int) -> str:
         outputs = [client.communicate(timeout=TIMEOUT_SECONDS)[0] for client in clients]
         if any(client.returncode for client in clients):
             raise RuntimeError(f"the exit codes are {[it.returncode for it in clients]}")
-        return outputs[-1]
+    return outputs[-1]
 
 
 if __name__ == "__main__":
