@@ -29,7 +29,7 @@ Each member asked its host's proxy over TLS for every batch, decoded the slot's 
 | What keeps members together? | The others wait for the last, for a quarter of the time at most. One that is still overwritten fetches for itself | Several streams in one ring, whose reading ahead would discard each other's batches |
 | When does a node skip? | Not while it has half of the group's speed and lags by under 4 s, unless the group waits for it | A longer tail, which costs every healthy node memory for blocks that are in the queues already |
 
-A longer tail, and a choice of the least loaded source, were not built: no laggard lacked bandwidth in those runs.
+A longer tail was not built, because no laggard lacked bandwidth in those runs. Sources are not compared by load either: a reader only asks demoted hosts last.
 
 ## Measured
 
@@ -48,6 +48,15 @@ CPU times are from `schedstat`, for that host's five members. The rates are deri
 
 The later skip has no measurement of its own on real processes. `SkipTest` has a node with 80% of the group's speed, which now skips after 3 s of lag or more.
 A host that was confined to one core ran at a quarter of the rate, skipped twice, and caught up 4 s after it had its cores back.
+
+Two scenarios ran once each at half of their members and rates, with two members on a host. Every invariant held, and nobody was evicted.
+
+| Scenario | Recovery | p99 outside the faults | p99 in a fault |
+| --- | --- | --- | --- |
+| `starved_open` | 0.8 s. The starved hosts' lag stayed at 6 to 8 s | 24 ms | **88 ms,** against a limit of 60, on the host that is starved next, within that period |
+| `starved_shapes` | 1.5 s. Both swaps committed in 0.8 s | 33 ms | **110 ms,** against 75. That period includes the start of a second fault on the leader |
+
+We did not separate the starts of those second faults from the rest of the periods.
 
 ## What went wrong
 

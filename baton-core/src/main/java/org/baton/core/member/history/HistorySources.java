@@ -30,11 +30,14 @@ final class HistorySources {
             : matchFormerArchives(durability);
     Set<Peer> delegates =
         membership.nodes().stream().map(Node::delegate).collect(Collectors.toSet());
+    Set<Peer> demoted = Set.copyOf(membership.roles().demoted());
+    // A demoted host is slow or has crashed.
     // A delegate's uploads would delay its node. The last criterion spreads the readers.
     return membership.listMembers().stream()
         .filter(it -> currentIds.contains(it.id()) || mayHoldAPart.test(it))
         .sorted(
-            Comparator.comparing((Peer it) -> !currentIds.contains(it.id()))
+            Comparator.comparing((Peer it) -> demoted.contains(it))
+                .thenComparing(it -> !currentIds.contains(it.id()))
                 .thenComparing(it -> !it.host().equals(self.host()))
                 .thenComparing(delegates::contains)
                 .thenComparingLong(it -> it.id() ^ self.id()))
