@@ -48,10 +48,29 @@ Real processes, on a 32-core machine that other builds shared. `scenarios/slow_m
 | Adds 50 ms from 3 s after its commit | Rolled back 4 s later: 63.3 against 2.0 ms |
 
 `scenarios/swaps_under_stress.json` ran on 16 cores of its own: 10 members on 5 hosts, 2,000 to 150,000 FIX messages/s with bursts of six times that, and two hosts or the leader's at 20 to 30% of their CPU time
-for two thirds of the run. All 200 swaps completed, in a median of 0.30 s and at most 0.81 s, and none was rolled back. There each module is replaced after 3.6 s, so its probation barely has time for a verdict.
+for two thirds of the run. All 200 swaps completed, in a median of 0.29 s and at most 1.10 s, and none was rolled back. An earlier version passed too, but replaced each module after 3.6 s, which is barely time for a verdict.
 A variant with 4.5 s between 14 swaps of order and multicast together, on 4 cores that were so overloaded that the median latency reached 5.7 s, had no refusal or rollback either.
 
 In the simulator, a module that adds 50 ms is refused after 1.9 s, or 2.9 s for multicast at 24 nodes. The upload that 20 s of shadow projected for `mesh` was within the test's 25% of the real one on each of five nodes.
+
+### Cost
+
+A quiet 32-core machine ran `four_hosts.json` on c26def96, and alternately with the comparison disabled: 40 members, 300,000 FIX messages/s of 395 B. There were no control runs, so each cell is the
+worst member's p99 in a swap's window less that run's p99 outside the windows, in ms.
+
+| Swap | Without | With | Difference of the medians |
+| --- | --- | --- | --- |
+| Detector, from a jar | 4.3, 1.5, 4.9 | 5.9, 3.5, 4.1 | −0.2 |
+| Order, from a jar | 3.2, 2.0, 2.7 | 2.2, 2.0, 3.1 | −0.5 |
+| Multicast, from a jar | 1.9, 1.0, 2.2 | 0.7, 1.3, 1.2 | −0.7 |
+| Order, built in | 4.0, 0.2, −0.2 | 1.2, 0.1, −0.7 | −0.1 |
+| Multicast, built in | −2.8, 0.9, 0.7 | 0.6, 0.9, 3.8 | +0.2 |
+| Detector, built in | 0.7, 0.4, 0.3 | 1.6, 2.9, 3.2 | **+2.5** |
+| All three, built in | 6.1, 4.9, 4.1 | 8.7, 8.3, 7.5 | **+3.4** |
+| The p99 outside the windows | 16.1, 10.2, 10.4 | 11.0, 11.2, 10.5 | +0.6 |
+
+The last two swaps were worse in every run. That is within the spread of 5.9 ms outside the windows, but one run makes that spread, and the other five are within 1.0 ms. We have not found the cause.
+Swaps took 0.57 to 0.82 s, against 0.52 to 0.81 s.
 
 ## Swaps beside lagging hosts
 
@@ -75,4 +94,5 @@ Our first change made a lagging node count as a reason for a waiver. The logs sh
 - One slow host hides a multicast regression of four of its round trips, although the module may route around it. The leader does not know a block's route.
 - A candidate that blocks the thread now and then, for under a third of the time, raises the current module's p99 too, and so its own baseline.
 - Above 16 nodes, multicast is judged by its median. Probing every relay every 10 ms would cost the leader 80,000 frames a second at 400 nodes.
+- The added 2.5 to 3.4 ms of two swaps, above, has had no profile.
 - No comparison has run on more than 40 real members or 24 simulated nodes with a slow module.
