@@ -141,3 +141,37 @@ At half the load, 100 members on 8 cores with slots of 30 ms settled at a median
 two seconds delivered at most about half of the load, while the window grew and the delivery loop was compiled again.
 
 What is left to try: one thread for reading and delivering, a follower's path that is a single compiled loop, and acknowledgements from a rotating majority.
+
+## Fifth attempt: the start, and the compilers
+
+With one wake-up for each slot, **the target is still missed, by more than half.** All figures are single runs.
+
+### The warm-up
+
+The warm-up had grown with the work on takeovers, and 400 processes started at one a second. One process took 16 CPU-s on a busy machine, of which 3.1 were C1 and 3.7 C2. It ran three delegates, which 49 of 50 members never become.
+
+| Warm-up on a crowded machine | CPU-s of one process | A start on 16 CPUs | Under load |
+| --- | --- | --- | --- |
+| Five members on three nodes, with lower thresholds for a slot's code | 16.3 | Not run | |
+| Two members on one node, 72,000 messages, and no such thresholds | 6.3 | 150 members in 79 s | `recordDelivery` and `enqueue` hit uncommon traps in the first two seconds, and `deliverRun` was not compiled yet. C2 took 0.4 s in each process |
+| 218,000 messages, and no speculation (chosen) | Not measured | 120 members in 109 s, beside builds | In a group of six, no trap. C2 still compiles the code of a batch |
+
+No speculation costs a delivery 5%. The compilers have the priority of `shared-cores.options` again, because a delegate now has more to compile after it has joined.
+
+### Under load
+
+| Run at 300,000/s offered | Delivered | Where the cores went |
+| --- | --- | --- |
+| 150 members on 12 CPUs, with the second warm-up | 168,000/s, and 110,000 to 220,000 in a second run | Of 11.5: callbacks 5.2, compilers 1.5, senders 1.3, delegates and their workers 1.8, node threads 0.7 |
+| 120 members on 10 CPUs, with the third, [huge pages](huge-pages.md) and the [cheaper recorder](harness-cost.md#a-second-pass) | 135,000 to 200,000/s | Of 9.8: callbacks 3.7, compilers 1.7, senders 1.1, delegates and their workers 1.7, node threads 0.6 |
+| `one_machine_400.json` on 32 CPUs, with the third warm-up, huge pages and that recorder. The hypervisor took 9%. The processes started in 188 s | 70,000 to 195,000/s for 47 s, and **none from second 52** | Of 27.6 in seconds 24 to 28: callbacks 12.1, compilers 3.9, delegates and their workers 3.7, followers' protocol threads 2.2, senders 1.9, node threads 1.8 |
+
+The reduced runs are harder than the file in one way: they generate and compress the same load on a third of the CPUs. They do not show a gain in the rate from these changes.
+
+In the full run, all hosts were equally slow, but some followers fell out of their log and read the history. On the ten members that we profiled, that took several times the CPU time of their callbacks, in code that no warm-up covers.
+After two changes of the leader during swaps, deliveries stopped, and a member logged that nobody who might hold its gap answered. The result of the invariants was not kept. That build preceded later changes of catch-up and flow control, and the run has not been repeated.
+
+### What stands in the way
+
+A member has 80 ms of CPU time a second. In the reduced runs, a delivery took about 135 ns in its loop, which is 40 ms at the full rate. Its wake-ups, its sender, its node thread and its share of the delegates took another 40 to 45, before any compiler.
+So the machine is saturated before a swap begins, and a swap cost the deliveries of about half a second. The p99 allows 0.8 s for the start, six swaps and a crash together.

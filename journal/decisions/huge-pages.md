@@ -37,6 +37,7 @@ The bodies of the endless loops of the delivery thread and of the scenario's sen
 | --- | --- |
 | Touching the next 4 to 128 KiB of a block before its callbacks, in a loop of one slot with cold caches | A callback that reads no payload fell from 152 to 28 to 37 ns, because each length is otherwise a miss that waits for the previous one. The recorder, which reads every byte, rose from 112 to between 135 and 153. We expect applications to parse their messages |
 | An interval of three times the cost, polls of 60 µs, no polling, and a later end of the own lane; switched every 3 s in one run | The medians of p50 were 9.2 to 13.8 ms, and the samples of each ranged over 10 ms or more. CPU time was 7.1 to 7.9 cores, against 7.75. Nothing was changed |
+| A time slice of 0.5 ms for the codec and disk threads, and also nice -5 for the former; switched every 3 s in one run with microbursts | The codec threads waited for 0.09 and 0.06 cores instead of 0.14, and the delivery threads for 1.25 and 1.39 instead of 1.17. The p99 of 14 samples each ranged from 11 to over 60 ms with every setting. Not built |
 
 ## What stands in the way
 
