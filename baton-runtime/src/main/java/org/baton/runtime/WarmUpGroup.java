@@ -110,8 +110,8 @@ final class WarmUpGroup implements AutoCloseable {
   }
 
   /**
-   * Nearly every member of a crowded machine stays a follower, so this takes about half of the CPU time.
-   * See journal/decisions/dense-machines.md.
+   * Nearly every member of a crowded machine stays a follower, so this takes about half of the CPU
+   * time. See journal/decisions/dense-machines.md.
    */
   private void runSingleNode() throws IOException, InterruptedException {
     startMember(HOSTS.getFirst());
