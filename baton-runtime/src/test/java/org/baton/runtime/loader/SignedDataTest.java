@@ -1,5 +1,6 @@
 package org.baton.runtime.loader;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,6 +52,17 @@ class SignedDataTest {
         .isEqualTo(PURPOSE + "026702690004" + "04026f0000" + "0606532f7002026102310268" + "d00f");
   }
 
+  @Test
+  void comparisonSettingsAreSigned() {
+    var request = new SwapRequest("i", SwapRequest.Mode.SWAP, MODULES, List.of(), "");
+    Duration first = Duration.ofMillis(1);
+    Duration second = Duration.ofMillis(2);
+
+    assertThat(List.of(request, request.withShadow(first), request.withShadow(second), request.withDeclaredLatency(first), request.withDeclaredLatency(second)))
+        .map(it -> HEX.formatHex(Authorization.encodeSignedData(it, "g", 1000, new byte[0])))
+        .doesNotHaveDuplicates();
+  }
+
   /** The modules' hashes stand for the artifacts. */
   @Test
   void requestHasNoUnsignedField() {
@@ -64,6 +76,8 @@ class SignedDataTest {
             "modules",
             "artifacts",
             "authorization",
+            "shadow",
+            "declaredLatency",
             "kind",
             "name",
             "parameters",
