@@ -74,6 +74,10 @@ public final class UndurableLimit implements Group.Events {
 
   @Override
   public void onExecuted(ExecutedSlot slot) {
+    // A slot that no majority can hold precedes the next checkpoint again in each new round.
+    if (roster != null && slot.getMessageCount() == 0) {
+      limitBytes = computeLimitBytes(roster);
+    }
     controlBytes += SLOT_BYTES + SLOT_BYTES_PER_MEMBER * memberCount;
     limitOrdering();
   }
