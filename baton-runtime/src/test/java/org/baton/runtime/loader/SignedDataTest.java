@@ -1,10 +1,10 @@
 package org.baton.runtime.loader;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.RecordComponent;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +58,13 @@ class SignedDataTest {
     Duration first = Duration.ofMillis(1);
     Duration second = Duration.ofMillis(2);
 
-    assertThat(List.of(request, request.withShadow(first), request.withShadow(second), request.withDeclaredLatency(first), request.withDeclaredLatency(second)))
+    assertThat(
+            List.of(
+                request,
+                request.withShadow(first),
+                request.withShadow(second),
+                request.withDeclaredLatency(first),
+                request.withDeclaredLatency(second)))
         .map(it -> HEX.formatHex(Authorization.encodeSignedData(it, "g", 1000, new byte[0])))
         .doesNotHaveDuplicates();
   }
