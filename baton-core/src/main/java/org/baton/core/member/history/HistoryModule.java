@@ -12,6 +12,7 @@ import org.baton.api.Peer;
 import org.baton.api.Snapshot;
 import org.baton.api.Termination;
 import org.baton.core.member.service.OwnNode;
+import org.baton.core.member.transfer.ExportBudget;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.FileTransfer.Priority;
 import org.baton.core.service.MemberReport;
@@ -89,8 +90,8 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     transfer.setExportExecutors(
         request ->
             request instanceof HistoryRequest.Entries
-                ? budget
-                : local.platform().getBackgroundExecutor());
+                ? budget.findExecutor()
+                : Optional.of(local.platform().getBackgroundExecutor()));
     fetcher =
         new GapFetcher(
             context, local, backlog, this::createReader, worker, node::openCache, terminator);

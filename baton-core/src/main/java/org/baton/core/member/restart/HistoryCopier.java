@@ -61,7 +61,7 @@ final class HistoryCopier {
             file ->
                 prepareExport(
                     file, it -> protocolExecutor.execute(() -> onStaleInventory.accept(it))));
-    transfer.setExportExecutors(_ -> local.platform().getDiskExecutor());
+    transfer.setExportExecutors(_ -> Optional.of(local.platform().getDiskExecutor()));
   }
 
   private Snapshot prepareExport(StoredFile file, Consumer<String> onStaleInventory) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -61,7 +62,7 @@ public final class FileTransfer<F> {
   private final Timer expiryTimer;
   private final List<Export> exports = new ArrayList<>();
   private final Map<Content, Runnable> completions = new HashMap<>();
-  private Function<F, Executor> exportExecutors;
+  private Function<F, Optional<Executor>> exportExecutors;
   private long silenceTimeoutNanos = IDLE_TIMEOUT_NANOS;
   private long lastExportId;
   private boolean closed;
@@ -82,14 +83,14 @@ public final class FileTransfer<F> {
     this.codec = Codec.of(fileType);
     this.maxUploadCount = maxUploadCount;
     this.capturer = capturer;
-    this.exportExecutors = _ -> local.platform().getBackgroundExecutor();
+    this.exportExecutors = _ -> Optional.of(local.platform().getBackgroundExecutor());
     this.transfer = new ChunkTransfer(context, local, protocolExecutor, new TransferEvents());
     this.clock = context.require(Clock.SERVICE);
     this.expiryTimer = new Timer(context, this::expireIdleExports);
   }
 
-  /** Replaces the background executor for reading each of this member's files. */
-  public void setExportExecutors(Function<F, Executor> selector) {
+  /** Replaces the background executor for reading each of this member's files. An empty result of {@code selector} refuses the download. */
+  public void setExportExecutors(Function<F, Optional<Executor>> selector) {
     exportExecutors = selector;
   }
 
@@ -151,7 +152,8 @@ public final class FileTransfer<F> {
 
   private @Nullable Export tryStartExport(Peer receiver, ContentKey.File key) {
     F file = decodeFile(key.encodedId());
-    if (!canStartExport()) {
+    Optional<Executor> executor = exportExecutors.apply(file);
+    if (executor.isEmpty() || !canStartExport()) {
       return null;
     }
     Content content = transfer.createContent(new ContentKey.Export(++lastExportId));
@@ -161,7 +163,7 @@ public final class FileTransfer<F> {
     if (snapshot instanceof MonitoredExport monitored) {
       export.hasProgress = monitored.hasProgress();
     }
-    content.produce(exportExecutors.apply(file), snapshot::writeTo);
+    content.produce(executor.get(), snapshot::writeTo);
     expiryTimer.scheduleIfIdle(IDLE_TIMEOUT_NANOS);
     exports.add(export);
     return export;

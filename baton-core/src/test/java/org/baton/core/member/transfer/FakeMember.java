@@ -53,6 +53,7 @@ final class FakeMember implements Platform {
   ModuleLoader moduleLoader;
   boolean crashed;
   boolean diskFull;
+  long backgroundDelayNanos;
 
   private final FakeNetwork network;
   private final ServiceStack stack;
@@ -141,7 +142,7 @@ final class FakeMember implements Platform {
 
   @Override
   public Executor getBackgroundExecutor() {
-    return task -> schedule(network.random.nextLong(FakeNetwork.DELAY_NANOS / 10), task);
+    return task -> schedule(backgroundDelayNanos + network.random.nextLong(FakeNetwork.DELAY_NANOS / 10), task);
   }
 
   @Override

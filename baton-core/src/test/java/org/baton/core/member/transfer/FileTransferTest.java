@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.baton.spi.ProtocolModule;
 import org.junit.jupiter.api.Test;
@@ -52,7 +53,7 @@ final class FileTransferTest {
     var export = new MonitoredExport(output -> output.write(FILE_BYTES), hasProgress);
     var source = new FakeMember(network);
     installTransfer(source, export)
-        .setExportExecutors(_ -> task -> source.schedule(EXPORT_DURATION.toNanos(), task));
+        .setExportExecutors(_ -> Optional.of(task -> source.schedule(EXPORT_DURATION.toNanos(), task)));
     var receiver = new FakeMember(network);
     FileTransfer<FileId> transfer = installTransfer(receiver, export);
     receiver.schedule(
