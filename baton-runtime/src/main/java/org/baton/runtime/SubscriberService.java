@@ -56,6 +56,7 @@ final class SubscriberService implements TcpNetwork.SubscriberHandler {
   }
 
   /** A new thread would otherwise inherit the priority of the protocol thread. */
+  @SuppressWarnings("ThreadPriorityCheck") // No result depends on it.
   private Thread.Builder createThreadBuilder(String role) {
     return RuntimePlatform.createThreadBuilder(role, self).daemon().priority(Thread.NORM_PRIORITY);
   }

@@ -335,11 +335,16 @@ public final class SubscriberClient implements Subscription {
     }
 
     @Override
-    public void onClosed(String reason, boolean isRefusal) {
-      if (attempt == this && isRefusal) {
+    public void onRefused(Reason reason, String detail) {
+      if (attempt == this) {
         search.recordFailure(
-            address, new SubscriptionException(Reason.REFUSED, 0, address + ": " + reason));
+            address, new SubscriptionException(reason, 0, address + ": " + detail));
       }
+      fail(detail);
+    }
+
+    @Override
+    public void onClosed(String reason) {
       fail(reason);
     }
 

@@ -1,6 +1,7 @@
 package org.baton.subscriber;
 
 import io.netty.buffer.ByteBuf;
+import org.baton.api.SubscriptionException;
 
 /** Either end of a subscriber's connection. Only its {@link Scheduler}'s thread uses it. */
 public interface SubscriberLink {
@@ -11,8 +12,12 @@ public interface SubscriberLink {
     /** {@code frame} is valid only during the call. */
     void onFrame(ByteBuf frame);
 
-    /** {@code isRefusal} means that one side does not trust the other, or is incompatible. */
-    void onClosed(String reason, boolean isRefusal);
+    void onClosed(String reason);
+
+    /** Replaces all other events if one side does not trust the other, or is incompatible. */
+    default void onRefused(SubscriptionException.Reason reason, String detail) {
+      onClosed(detail);
+    }
   }
 
   /** Opens connections to members. */

@@ -198,13 +198,13 @@ public final class SubscriberServer {
     }
 
     @Override
-    public void onClosed(String reason, boolean isRefusal) {
+    public void onClosed(String reason) {
       closed = true;
       sessions.remove(this);
     }
 
     private void closeLink() {
-      onClosed("", false);
+      onClosed("");
       if (link != null) {
         link.close();
       }

@@ -17,6 +17,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.baton.api.Credentials;
 import org.baton.api.Peer;
+import org.baton.api.SubscriptionException.Reason;
 import org.baton.core.platform.Network;
 import org.baton.subscriber.Scheduler;
 import org.baton.subscriber.SubscriberLink;
@@ -108,11 +109,15 @@ public final class SubscriberLoop implements Scheduler, AutoCloseable {
       @Override
       public void onConnectFailure(Throwable cause) {
         String reason = TlsContexts.describeFailure(cause);
-        listener.onClosed(
-            reason.contains(Handshake.describeUnknownPurpose(Purpose.SUBSCRIPTION.ordinal()))
-                ? "its release has no subscribers; upgrade all members, and run 'baton upgrade finalize'"
-                : reason,
-            cause instanceof RefusedException);
+        if (reason.contains(Handshake.describeUnknownPurpose(Purpose.SUBSCRIPTION.ordinal()))) {
+          listener.onRefused(
+              Reason.UNSUPPORTED,
+              "its release has no subscribers; upgrade all members, and run 'baton upgrade finalize'");
+        } else if (cause instanceof RefusedException) {
+          listener.onRefused(Reason.REFUSED, reason);
+        } else {
+          listener.onClosed(reason);
+        }
       }
     };
   }
@@ -191,7 +196,7 @@ public final class SubscriberLoop implements Scheduler, AutoCloseable {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      listener.onClosed(closeReason, false);
+      listener.onClosed(closeReason);
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.Collection;
 import java.util.List;
@@ -60,13 +61,13 @@ final class Console {
     return command.commandLine().getOut() instanceof StandardOutput ? System.out.charset() : UTF_8;
   }
 
-  /** Prints text that is escaped already. */
-  void printBytes(byte[] text, int length) {
+  /** Prints text that is escaped already, from the start of a heap buffer to its position. */
+  void printBytes(ByteBuffer text) {
     PrintWriter output = command.commandLine().getOut();
     if (output instanceof StandardOutput) {
-      System.out.write(text, 0, length);
+      System.out.write(text.array(), text.arrayOffset(), text.position());
     } else {
-      output.write(new String(text, 0, length, UTF_8));
+      output.write(new String(text.array(), text.arrayOffset(), text.position(), UTF_8));
     }
     output.flush();
   }

@@ -80,7 +80,7 @@ final class MessagePrinter {
 
   private void writeText(ByteBuffer text, long firstIndex) {
     if (failedIndex == 0) {
-      console.printBytes(text.array(), text.position());
+      console.printBytes(text);
       failedIndex = console.hasOutputFailed() ? firstIndex : 0;
     }
   }

@@ -61,7 +61,7 @@ final class SubscriberNetwork {
             .findAny()
             .orElse(null);
     if (member == null) {
-      client.onClosed("connection refused", false);
+      client.onClosed("connection refused");
       return;
     }
     Scheduler thread = createScheduler(member.getProcess().getBackgroundExecutor());
@@ -127,7 +127,7 @@ final class SubscriberNetwork {
     public void close() {
       if (!closed) {
         closed = true;
-        receiverThread.schedule(drawDelayNanos(), () -> receiver.onClosed("reset", false));
+        receiverThread.schedule(drawDelayNanos(), () -> receiver.onClosed("reset"));
         reverse.close();
       }
     }
