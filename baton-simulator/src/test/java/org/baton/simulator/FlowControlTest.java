@@ -292,8 +292,8 @@ final class FlowControlTest {
           byte[] payload = cluster.getWorld().splitRandom().nextBytes(1 << 20);
           List<Duration> latencies = new ArrayList<>();
           for (int index = 0; index < 200; index++) {
-            large.send(payload);
-            large.send(payload);
+            large.send(payload.clone());
+            large.send(payload.clone());
             long startNanos = cluster.getWorld().getNanos();
             long sequence = quiet.send(new byte[100]);
             while (quiet.getAcceptedSequence() < sequence) {
@@ -304,7 +304,8 @@ final class FlowControlTest {
           }
 
           assertThat(large.getAcceptedSequence()).isGreaterThan(80);
-          assertThat(latencies.subList(100, 200).stream().sorted().toList().get(50))
+          assertThat(latencies.subList(100, 200).stream().sorted().toList().get(75))
+              .as("the upper quartile, which is 150 ms with a target delay of 500")
               .isLessThan(Duration.ofMillis(126));
         });
   }
