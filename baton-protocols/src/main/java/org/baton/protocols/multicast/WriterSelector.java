@@ -20,6 +20,9 @@ final class WriterSelector {
   /** What all members of a fully connected group together send to their preferred writers. */
   private static final double UNBALANCED_BYTES_PER_SECOND = 20e6;
 
+  /** Each relay of a lane sends about nine copies of what one member adds to it. */
+  private static final double MAX_RELAYED_BYTES_PER_SECOND = 500e3;
+
   /** A leaf or a demoted node adds its runs to a writer that has its own share already. */
   private static final double INELIGIBLE_BYTES_PER_SECOND = 130e3;
 
@@ -78,9 +81,13 @@ final class WriterSelector {
     if (!roster.isFullyConnected()) {
       return BYTES_PER_SECOND_PER_LINK;
     }
-    return roster.isEligible(roster.getSelf())
-        ? UNBALANCED_BYTES_PER_SECOND / roster.getVoters().size()
-        : INELIGIBLE_BYTES_PER_SECOND;
+    if (!roster.isEligible(roster.getSelf())) {
+      return INELIGIBLE_BYTES_PER_SECOND;
+    }
+    double bytesPerSecond = UNBALANCED_BYTES_PER_SECOND / roster.getVoters().size();
+    return roster.getMembers().size() <= MAX_OWN_LANE_NODE_COUNT
+        ? bytesPerSecond
+        : Math.min(bytesPerSecond, MAX_RELAYED_BYTES_PER_SECOND);
   }
 
   /** Returns this member's preferred writer, and the members that prefer this member. */

@@ -51,9 +51,6 @@ final class ScaledOverloadTest {
 
   @Test
   @Tag("search")
-  @KnownIssue(
-      value = LOW_GOODPUT,
-      failure = "Expecting .* but found these extra elements:\\s+\\[\"goodput\"\\]")
   void burstBesideASlowHostKeepsItsGoodput() {
     assertThat(listViolations(6, BURST, SLOW_HOST))
         .extracting(Violation::check)
