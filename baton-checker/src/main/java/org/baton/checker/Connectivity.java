@@ -1,5 +1,6 @@
 package org.baton.checker;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.baton.checker.TimeSpan.NEVER;
 
 import java.util.ArrayList;
@@ -120,26 +121,38 @@ final class Connectivity {
   private Set<Long> computeUnreachable(Query query, Optional<Partition> partition) {
     Set<Long> unreachable = new HashSet<>();
     Set<Long> partitioned = new HashSet<>();
-    boolean hasIndirectPath = partition.filter(p -> p.oneWay() && query.side() != 0).isPresent();
     for (long id : query.ids()) {
       Incarnation peer = membersById.get(id);
       if (peer == null) {
         continue;
       }
-      if (peer.getStopNanos() <= query.changeNanos()
-          || TimeSpan.anyContains(peer.getPauses(), query.changeNanos())) {
+      if (isStoppedOrPaused(peer, query.changeNanos())) {
         unreachable.add(id);
       } else if (partition.isPresent() && query.side() != UNLISTED) {
         int side = partition.get().getSide(peer);
-        hasIndirectPath |= side == UNLISTED;
         if (side != UNLISTED && side != query.side()) {
           partitioned.add(id);
         }
       }
     }
-    if (!query.certain() || !hasIndirectPath) {
+    if (!query.certain() || partition.filter(p -> hasIndirectPath(query, p)).isEmpty()) {
       unreachable.addAll(partitioned);
     }
     return unreachable;
+  }
+
+  /** A process on no side passes decisions on, even as a learner, which is in no view. */
+  private boolean hasIndirectPath(Query query, Partition partition) {
+    long nextChangeNanos = requireNonNullElse(changeTimes.higher(query.changeNanos()), NEVER);
+    return (partition.oneWay() && query.side() != 0)
+        || membersById.values().stream()
+            .filter(peer -> partition.getSide(peer) == UNLISTED)
+            .filter(peer -> peer.getHistory().getStartNanos() < nextChangeNanos)
+            .anyMatch(peer -> !isStoppedOrPaused(peer, query.changeNanos()));
+  }
+
+  private static boolean isStoppedOrPaused(Incarnation member, long timeNanos) {
+    return member.getStopNanos() <= timeNanos
+        || TimeSpan.anyContains(member.getPauses(), timeNanos);
   }
 }

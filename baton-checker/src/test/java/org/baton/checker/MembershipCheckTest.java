@@ -1,5 +1,6 @@
 package org.baton.checker;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.checker.Invariant.CRASH_REMOVAL_WITHIN_5_S;
 import static org.baton.checker.Invariant.MAJORITY_REQUIRED;
 import static org.baton.checker.Invariant.REJOIN_AS_NEW_MEMBER;
@@ -108,6 +109,23 @@ class MembershipCheckTest extends CheckerTestBase {
     heal(4);
     group.deliverAndAccept(pending);
     assertOnlyViolation(MAJORITY_REQUIRED, "had it accepted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void minorityMayLearnDecisionsOnlyFromARunningLearnerOnNoSide(boolean isLearnerRunning) {
+    group.partition(4);
+    group.logFault(Fault.Kind.JOIN, 5);
+    group.startMember(5);
+    if (!isLearnerRunning) {
+      group.kill(5);
+    }
+    List<Sent> pending = group.runStalled(100, group.select(4), null);
+    group.get(4).acceptAll();
+    group.advance(100);
+    heal(4);
+    group.deliverAndAccept(pending);
+    assertThat(check().get(MAJORITY_REQUIRED).passed()).isEqualTo(isLearnerRunning);
   }
 
   @Test

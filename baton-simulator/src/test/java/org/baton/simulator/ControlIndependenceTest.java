@@ -256,11 +256,11 @@ final class ControlIndependenceTest {
             .withParameters(
                 Map.of("hold_ms", "" + holdMillis, "hold_onset_ms", "" + onset.toMillis()));
     for (int swapIndex = 0; swapIndex < swapCount; swapIndex++) {
-      // The declaration leaves the module to the ordering deadline, which it does not extend.
+      // A declaration leaves a slow module to the ordering deadline, which it does not extend.
       SwapRequest request =
           cluster
               .createSwap(SwapRequest.Mode.SWAP, List.of(module), jar)
-              .withDeclaredLatency(SwapRequest.MAX_DECLARED_LATENCY);
+              .withDeclaredLatency(holdMillis > 25 ? SwapRequest.MAX_DECLARED_LATENCY : Duration.ZERO);
       cluster.await(cluster.listActive().getLast().swap(request));
     }
   }

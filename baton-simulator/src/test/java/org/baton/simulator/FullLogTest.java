@@ -68,6 +68,52 @@ final class FullLogTest {
     assertOutlastsHungDisks(2 << 20, 20, 20_000, Duration.ofMinutes(2));
   }
 
+  @Test
+  void readBarriersBesideHungDisksDoNotDisplaceTheSlotsThatAnArchiveLacks() {
+    assertIsolatedArchiveReplacesHungDisks(Duration.ofSeconds(5), true);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "H82: no node keeps the undurable slots that the last working archive lacks",
+      failure = "timeout of PT15S for: condition")
+  void archiveThatWasIsolatedForLongReplacesHungDisks() {
+    assertIsolatedArchiveReplacesHungDisks(Duration.ofSeconds(40), false);
+  }
+
+  /** The logs and the tails hold about 750 slots. Two of five disks are too few for a view. */
+  private static void assertIsolatedArchiveReplacesHungDisks(Duration outage, boolean hasReads) {
+    assertPasses(
+        ClusterSettings.of(5).withHostCount(3).withArchive(new ClusterSettings.Archive(3, 1 << 30)),
+        cluster -> {
+          List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1, 3, 4);
+          SimulatedMember isolated = cluster.getMembers().get(2);
+          senders.forEach(it -> setLogBytes(cluster, it, 2 << 20));
+          cluster.getWorld().setMaxRepairTailBytes(1 << 20);
+          cluster.runFor(Duration.ofMillis(500));
+          SharedMemoryScripts.listMembers(cluster, 0, 3)
+              .forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMinutes(10)));
+          var network = cluster.getWorld().getNetwork();
+          network.setInterceptor(
+              frame ->
+                  frame.source().equals(isolated.getProcess())
+                          || frame.destination().equals(isolated.getSelf())
+                      ? Scripts.dropFrame(frame)
+                      : frame);
+
+          senders.forEach(it -> it.send(new byte[10]));
+          for (int millis = 0; millis < outage.toMillis(); millis++) {
+            if (hasReads) {
+              var _ = senders.get(1).readBarrier();
+            }
+            cluster.runFor(Duration.ofMillis(1));
+          }
+          network.setInterceptor(frame -> frame);
+
+          awaitAcceptance(cluster, senders, 1);
+        });
+  }
+
   /** The log is freed from its start, so its oldest block must be copied before it is full. */
   @Test
   void largeUnorderedBlockDoesNotRetainTheRecordsThatFollowIt() {

@@ -96,7 +96,7 @@ final class LivenessTest {
     crashLeaderAndPauseSuccessors(Duration.ofMillis(200));
   }
 
-  /** At most two of the eight survivors are paused at a time. */
+  /** At most three of the eight survivors are paused at a time, so a majority always runs. */
   private static void crashLeaderAndPauseSuccessors(Duration roundTrip) {
     Scripts.assertPasses(
         9,
@@ -104,26 +104,17 @@ final class LivenessTest {
           Scripts.setRoundTrip(cluster, roundTrip);
           SimulatedMember crashed = Scripts.getLeader(cluster);
           cluster.getFaults().crash(crashed, true);
-          Set<SimulatedMember> recentlyPaused = new HashSet<>();
           for (int millis = 0; millis < 5000; millis += 10) {
-            List<SimulatedMember> paused =
-                cluster.listRunning().stream().filter(it -> it.getProcess().isPaused()).toList();
             cluster.listCoordinators().stream()
                 .findFirst()
-                .filter(leader -> !paused.contains(leader) && paused.size() < 2)
+                .filter(leader -> !leader.getProcess().isPaused())
                 .ifPresent(leader -> cluster.getFaults().pause(leader, Duration.ofMillis(900)));
-            if (millis >= 5000 - roundTrip.toMillis()) {
-              recentlyPaused.addAll(paused);
-            }
+            assertThat(cluster.listRunning().stream().filter(it -> it.getProcess().isPaused()))
+                .hasSizeLessThan(4);
             cluster.runFor(Duration.ofMillis(10));
           }
 
-          // A paused member installs no view. The checker applies the deadline after its pause.
-          assertThat(
-                  cluster.listActive().stream()
-                      .filter(it -> !recentlyPaused.contains(it))
-                      .map(it -> it.getApplication().getView().members())
-                      .noneMatch(members -> members.contains(crashed.getSelf())))
+          assertThat(Scripts.isRemoved(cluster, crashed))
               .as("the crashed member is removed")
               .isTrue();
         });

@@ -2,6 +2,7 @@ package org.baton.core.node.execution;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.baton.core.service.Archives;
 import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
 import org.baton.core.service.NodeMembers;
@@ -29,7 +30,14 @@ public final class BarrierBatcher implements Group.Events {
   /** A command's sequence has the term above these bits, so no successor repeats it. */
   private static final int COUNTER_BITS = 40;
 
+  /**
+   * No read completes before the slots ahead of its barrier are durable. While the disks hang,
+   * further barriers would only fill the logs and the tails with slots.
+   */
+  private static final long MAX_UNDURABLE_SLOT_COUNT = 250;
+
   private final long nodeId;
+  private final Archives archives;
   private final GroupLog log;
   private final NodeStream stream;
   private final Timer retryTimer;
@@ -37,10 +45,12 @@ public final class BarrierBatcher implements Group.Events {
   private final Map<Long, Long> submittedSequences = new LinkedHashMap<>();
   private Command.@Nullable Barrier command;
   private long lastSequence;
+  private long executedSlot;
 
   public BarrierBatcher(ModuleContext context, long nodeId, long term) {
     this.nodeId = nodeId;
     this.lastSequence = term << COUNTER_BITS;
+    this.archives = context.require(Archives.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.stream = context.require(NodeStream.SERVICE);
     this.retryTimer = new Timer(context, this::submitCommand);
@@ -55,6 +65,7 @@ public final class BarrierBatcher implements Group.Events {
 
   @Override
   public void onExecuted(ExecutedSlot slot) {
+    executedSlot = slot.getSlotIndex();
     if (command != null && slot.getCommands().contains(command)) {
       submittedSequences.forEach(
           (memberId, sequence) ->
@@ -64,8 +75,8 @@ public final class BarrierBatcher implements Group.Events {
       submittedSequences.clear();
       command = null;
       retryTimer.cancel();
-      startNextBatch();
     }
+    startNextBatch();
   }
 
   @Override
@@ -82,7 +93,7 @@ public final class BarrierBatcher implements Group.Events {
   }
 
   private void startNextBatch() {
-    if (command == null && !waitingSequences.isEmpty()) {
+    if (command == null && !waitingSequences.isEmpty() && executedSlot - archives.getDurablePoint().position().slotIndex() <= MAX_UNDURABLE_SLOT_COUNT) {
       submittedSequences.putAll(waitingSequences);
       waitingSequences.clear();
       command = new Command.Barrier(nodeId, ++lastSequence);

@@ -51,6 +51,17 @@ final class CommandPoolTest {
     assertThat(pool.toList()).isEqualTo(approvals);
   }
 
+  @Test
+  void approvalWithAFurtherRankIsNoRepetition() {
+    Command first = createApproval(RankSet.of(1, 70));
+    Command second = createApproval(RankSet.of(1, 2, 70));
+    pool.add(first);
+    pool.add(second);
+
+    assertThat(second.repeats(first)).isFalse();
+    assertThat(pool.toList()).contains(second);
+  }
+
   private static Command createApproval(RankSet ranks) {
     return new Command.ApproveSwap("a", 0, 1, ranks);
   }
