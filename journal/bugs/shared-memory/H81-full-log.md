@@ -18,20 +18,21 @@ Both scripts fail without their fixes.
 - Copying one block per tick when space is scarce. The garbage grew faster.
 - The first trigger also fired in normal operation from about 850,000 messages/s, where the unstable slots alone exceed half of the log. It now needs an oldest block that stays.
 
-**The later seeds.** Seeds 36, 56, 132, 255, 282 and 292 of the first 300 still failed, none with a wrong delivery. Two of them were examined on that code, and two after the first fixes, because any change of a record's size shifts them.
+**The later seeds.** Seeds 36, 56, 132, 255, 282 and 292 of the first 300 still failed, none with a wrong delivery. Two of them were examined on that code, and others after each fix, because any change of a record's size shifts them.
 In each, the group waited for one node that could not hold the next slot.
 
 | Cause | Fix | Test |
 | --- | --- | --- |
-| The node's own unordered block of 322 KB was the log's oldest record, followed by 760 KB of dead ones. Its copy needed more than the 176 KB that were kept free | The allocator keeps consecutive chunks for a copy of the largest block | `largeUnorderedBlockDoesNotRetainTheRecordsThatFollowIt` |
+| The node's own unordered block of 322 KB was the log's oldest record, followed by 760 KB of dead ones. Its copy needed more than the 176 KB that were kept free | The allocator keeps consecutive chunks for a copy of the largest block, and for that of a new block of the node's own lane | `largeUnorderedBlockDoesNotRetainTheRecordsThatFollowIt` |
 | A slot's last block could exceed the leader's limit | Only a slot of one block can | None of its own |
 | Waiting runs and the pins of stopped members left less space than the node had reported, and each recovery proposed the same slot again | While the group waits for a slot that a node cannot hold, that node reports its lowest limit. The leader then drops the waiting runs | Seeds 36 and 132 |
+| The leader computed its limit only at a checkpoint or a new state. A recovery by the same leader is neither, so it kept the 16 MiB that it assumes after a takeover, and proposed 7.6 MB in every round | Each slot without messages updates the limit | Seeds 43, 68 and 282, once other changes had shifted them |
 | With hung disks and a dead host, no slot became stable, and the leader orders about 35 a second | A node gives up executed slots once their records would take a quarter of its log, and offers no snapshot until they are durable | The two scripts with hung disks that were expected failures |
 
 Keeping only the bytes free for the copy failed the script: they were in two pieces. A limit of 0 instead of the lowest one made the leader's flow control divide by zero.
 
 **What remains.** A block in these seeds takes a quarter of the log, and at most a twenty-seventh of a real one. The six seeds pass, and the other 294 were not run again. Of 56 seeds with 5 to 10 members and up to 7 on a host, one still stalled until its
-stopped members resumed: they pinned 40% of the log, and the rest could not hold the node's own 306 KB, their copy and the next slot. So H81 stays open for that. The log is still freed only from its start.
+stopped members resumed: they pinned 40% of the log, and the rest could not hold the node's own 306 KB, their copy and the next slot. That seed passes since the limit's update, but nothing frees such a log, so H81 stays open. The log is still freed only from its start.
 Freeing single chunks would end all copies, but readers find records through an unbroken chain of segments.
 
 Archive seed 5100163 of commit 8de5514c was not examined.

@@ -207,8 +207,12 @@ public final class NodeLog implements BlockLog {
         && unorderedBytes + byteCount > space.getMaxUnorderedBytes()) {
       return false;
     }
-    return ((!enabled || hasSpace(byteCount)) && tryAddBlock(packed.block(), packed::writeShared))
-        || refuseBlocks();
+    // This block may stay until a leader orders it, so its own copy must fit too.
+    writer.setCopyBytes(Math.max(largestBlockBytes, byteCount));
+    boolean isAdded =
+        (!enabled || hasSpace(byteCount)) && tryAddBlock(packed.block(), packed::writeShared);
+    writer.setCopyBytes(largestBlockBytes);
+    return isAdded || refuseBlocks();
   }
 
   /**
