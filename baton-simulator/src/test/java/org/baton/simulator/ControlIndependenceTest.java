@@ -260,7 +260,8 @@ final class ControlIndependenceTest {
       SwapRequest request =
           cluster
               .createSwap(SwapRequest.Mode.SWAP, List.of(module), jar)
-              .withDeclaredLatency(holdMillis > 25 ? SwapRequest.MAX_DECLARED_LATENCY : Duration.ZERO);
+              .withDeclaredLatency(
+                  holdMillis > 25 ? SwapRequest.MAX_DECLARED_LATENCY : Duration.ZERO);
       cluster.await(cluster.listActive().getLast().swap(request));
     }
   }

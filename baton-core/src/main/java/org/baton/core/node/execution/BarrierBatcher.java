@@ -93,7 +93,10 @@ public final class BarrierBatcher implements Group.Events {
   }
 
   private void startNextBatch() {
-    if (command == null && !waitingSequences.isEmpty() && executedSlot - archives.getDurablePoint().position().slotIndex() <= MAX_UNDURABLE_SLOT_COUNT) {
+    if (command == null
+        && !waitingSequences.isEmpty()
+        && executedSlot - archives.getDurablePoint().position().slotIndex()
+            <= MAX_UNDURABLE_SLOT_COUNT) {
       submittedSequences.putAll(waitingSequences);
       waitingSequences.clear();
       command = new Command.Barrier(nodeId, ++lastSequence);
