@@ -71,3 +71,16 @@ The design review of 0.3.0 counted 11, and the goal is 4. **It is missed: we cou
 
 The count has each user of the last two rows, and one for the first. The last three ask members that are not in the roster. The other three could use `PeerLiveness` if it timed probes of nodes that are not subjects,
 but a member at level 1 still sends their messages, so that would delete nothing yet.
+
+### The storm
+
+`detector_storm.json` did not exit 0 in any of these single runs on 16 cores, which other work shared. Nobody was evicted unexpectedly in any, and both swaps completed.
+
+| Members, and messages/s | Result |
+| --- | --- |
+| 100 at 30,000 | The machine delivered a fifth of the load before the first pause. The crash was removed after 6.3 s |
+| 50 at 15,000 | It had a backlog at the first pause, and refused sends. The crash was removed after 2.3 s |
+| 24 at 15,000, with 10 waves | Nothing was refused, and the crash was removed after 2 s. The stall was 1,063 ms against a limit of 500, and the p99 never fell below 100 ms |
+
+The worst stall of the last run fell into a wave that paused two of the three archive members, with 0.6 s of overlap. Nothing is durable then. One wave in seven does that,
+so no detector can meet the limit: it needs more archive members, or their replacement within 500 ms.
