@@ -14,6 +14,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A full log only makes senders wait. A smaller log stands for the pins of stopped processes. */
@@ -67,16 +68,75 @@ final class FullLogTest {
     assertOutlastsHungDisks(2 << 20, 20, 20_000, Duration.ofMinutes(2));
   }
 
+  @Test
+  void readBarriersBesideHungDisksDoNotDisplaceTheSlotsThatAnArchiveLacks() {
+    assertIsolatedArchiveReplacesHungDisks(Duration.ofSeconds(5), true);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "H82: no node keeps the undurable slots that the last working archive lacks",
+      failure = "timeout of PT15S for: condition")
+  void archiveThatWasIsolatedForLongReplacesHungDisks() {
+    assertIsolatedArchiveReplacesHungDisks(Duration.ofSeconds(40), false);
+  }
+
+  /** The logs and the tails hold about 750 slots. Two of five disks are too few for a view. */
+  private static void assertIsolatedArchiveReplacesHungDisks(Duration outage, boolean hasReads) {
+    assertPasses(
+        ClusterSettings.of(5).withHostCount(3).withArchive(new ClusterSettings.Archive(3, 1 << 30)),
+        cluster -> {
+          List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1, 3, 4);
+          SimulatedMember isolated = cluster.getMembers().get(2);
+          senders.forEach(it -> setLogBytes(cluster, it, 2 << 20));
+          cluster.getWorld().setMaxRepairTailBytes(1 << 20);
+          cluster.runFor(Duration.ofMillis(500));
+          SharedMemoryScripts.listMembers(cluster, 0, 3)
+              .forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMinutes(10)));
+          var network = cluster.getWorld().getNetwork();
+          network.setInterceptor(
+              frame ->
+                  frame.source().equals(isolated.getProcess())
+                          || frame.destination().equals(isolated.getSelf())
+                      ? Scripts.dropFrame(frame)
+                      : frame);
+
+          senders.forEach(it -> it.send(new byte[10]));
+          for (int millis = 0; millis < outage.toMillis(); millis++) {
+            if (hasReads) {
+              var _ = senders.get(1).readBarrier();
+            }
+            cluster.runFor(Duration.ofMillis(1));
+          }
+          network.setInterceptor(frame -> frame);
+
+          awaitAcceptance(cluster, senders, 1);
+        });
+  }
+
   /** The log is freed from its start, so its oldest block must be copied before it is full. */
   @Test
   void largeUnorderedBlockDoesNotRetainTheRecordsThatFollowIt() {
+    assertOutlastsUnorderedBlock(1536 << 10);
+  }
+
+  /** The small log stands for one of which stopped members pin the rest. */
+  @Test
+  @KnownIssue(
+      value = "H81: the group waits for a node whose log cannot hold the next block",
+      failure = "timeout of PT15S for: condition")
+  void logWithoutSpaceForALargeBlockStallsNoSender() {
+    assertOutlastsUnorderedBlock(448 << 10);
+  }
+
+  private static void assertOutlastsUnorderedBlock(long logBytes) {
     assertPasses(
         ClusterSettings.of(5).withHostCount(3),
         cluster -> {
           List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1, 4);
           SimulatedMember writer = senders.getLast();
           List<SimulatedMember> host = senders.subList(1, 3);
-          host.forEach(it -> setLogBytes(cluster, it, 1536 << 10));
+          host.forEach(it -> setLogBytes(cluster, it, logBytes));
           cluster.runFor(Duration.ofMillis(500));
           cluster.getFaults().crash(cluster.getMembers().get(2), true);
           cluster.runFor(Duration.ofSeconds(5));
