@@ -67,6 +67,30 @@ class LogOverrunTest {
         });
   }
 
+  /** At 100 polls a second each, the members of one core left their callbacks no CPU time. */
+  @Test
+  void overrunMemberThatSharesItsCoreRarelyWakesAndCatchesUp() {
+    assertPasses(
+        3,
+        cluster -> {
+          cluster.forbidEvictions();
+          SimulatedMember blocked = cluster.getMembers().get(9);
+          blocked.getProcess().setMembersPerCore(12);
+          cluster.getFaults().blockConsumer(blocked, Duration.ofSeconds(3));
+          cluster.runFor(Duration.ofSeconds(2));
+          long startCount = blocked.getProcess().getWakeUpCount();
+
+          cluster.runFor(Duration.ofMillis(900));
+
+          System.out.println("OUT " + (blocked.getProcess().getWakeUpCount() - startCount));
+          assertThat(blocked.getProcess().getWakeUpCount() - startCount).isLessThan(45);
+          long index = cluster.getMembers().get(1).getApplication().getLastIndex();
+          Scripts.awaitCondition(
+              cluster, () -> blocked.getApplication().getLastIndex() > index, TIMEOUT);
+          assertThat(blocked.getStatus().counters().get("history_messages_fetched")).isPositive();
+        });
+  }
+
   @Test
   void overrunMemberLearnsOfItsEviction() {
     assertPasses(

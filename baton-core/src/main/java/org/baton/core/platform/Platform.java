@@ -35,7 +35,7 @@ public interface Platform {
     return Release.CURRENT;
   }
 
-  /** Returns at least 1. The flow control lets members that share a core wait for it. */
+  /** Returns at least 1. Members that share a core may wait for it, and poll less often. */
   default int getMembersPerCore() {
     return 1;
   }

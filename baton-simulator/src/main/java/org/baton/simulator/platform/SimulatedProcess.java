@@ -92,6 +92,8 @@ public final class SimulatedProcess implements Platform, Network {
   private int pauseCount;
   private boolean isTemporaryDirectoryFull;
   private long maxHeapBytes = 1L << 30;
+  private int membersPerCore = 1;
+  private long wakeUpCount;
   private boolean isInTurn;
   private boolean crashed;
   private boolean silent;
@@ -369,6 +371,7 @@ public final class SimulatedProcess implements Platform, Network {
     StackMember running = requireNonNull(member);
     world.setActiveGuard(running.getGuard());
     world.getTrace().setActiveMember(crashed ? null : name);
+    wakeUpCount++;
     advanceThreadTo(costs.chargeWakeUp(getThreadNanos()));
     isInTurn = true;
     try {
@@ -551,6 +554,20 @@ public final class SimulatedProcess implements Platform, Network {
   @Override
   public long getMaxHeapBytes() {
     return maxHeapBytes;
+  }
+
+  @Override
+  public int getMembersPerCore() {
+    return membersPerCore;
+  }
+
+  public void setMembersPerCore(int count) {
+    membersPerCore = count;
+  }
+
+  /** Returns the number of iterations of the protocol thread's loop. */
+  public long getWakeUpCount() {
+    return wakeUpCount;
   }
 
   public void setModuleLoader(ModuleLoader newLoader) {

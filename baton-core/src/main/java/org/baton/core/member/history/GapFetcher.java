@@ -25,9 +25,6 @@ final class GapFetcher {
   private static final Logger LOG = PlainTextLogger.getLogger(GapFetcher.class);
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
 
-  /** In this period a member with a gap looks at the cache, and publishes its demand. */
-  private static final long POLL_INTERVAL_NANOS = TIMING.getTickIntervalNanos() / 2;
-
   /** A member that waits this long for one further behind fetches a batch, to escape eviction. */
   private static final long MAX_WAIT_NANOS = TIMING.getProbationNanos();
 
@@ -87,6 +84,16 @@ final class GapFetcher {
     backlog.countFetchedMessages(local.counters().register("history_messages_fetched"));
   }
 
+  /**
+   * Returns the period in which a member with a gap reads the cache's index and publishes its
+   * demand. A poll preempts the callbacks, so the members of one core share the rate of polls.
+   */
+  private long computePollIntervalNanos() {
+    int membersPerCore = local.platform().getMembersPerCore();
+    return Math.min(
+        membersPerCore * TIMING.getTickIntervalNanos() / 2, TIMING.getStallTimeoutNanos());
+  }
+
   void setGeneration(Generation value) {
     generation = value;
   }
@@ -134,7 +141,7 @@ final class GapFetcher {
   private void pollCache(SharedParts shared, CatchUpPort.Gap gap, long nowNanos) {
     long afterSlot = gap.position().slotIndex();
     shared.cache.setDemand(afterSlot, gap.lastSlot());
-    pollTimer.scheduleIfIdle(POLL_INTERVAL_NANOS);
+    pollTimer.scheduleIfIdle(computePollIntervalNanos());
     List<NodeCache.Batch> batches = shared.cache.listBatchesAfter(afterSlot);
     if (!batches.isEmpty()) {
       cachedEndSlot = batches.getLast().lastSlot();
