@@ -130,6 +130,10 @@ lost 13% in that run and 5% in the other, but the market open's calm seconds had
 **The laggards are solved on this set, and the burst is not.** The market open kept every invariant and evicted nobody, and every host was current at the end. The two swaps in the burst took 1.1 and 1.2 s.
 The burst delivered 518,000 of 650,000/s on a healthy host, or 80%, and the usual latency returned 9 s after it. The median machine then sent 65 MB/s and had 3.3 idle cores, so senders waited for the window, and not for a link.
 
+## With the direct log again, and rarer probes of the window
+
+The questions: is the latency back at level 1's, does the burst reach 85% without the relays and with fewer probes, and do level 1's hosts lag on the same machines?
+
 ## What stands in the way
 
 | Obstacle | Measurement |

@@ -1,5 +1,6 @@
 package org.baton.scenario.report;
 
+import tools.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -29,6 +30,8 @@ class ReleaseRunTest {
 
     JsonNode expected = RunDirectory.JSON.readTree(FIXTURE.resolve("report.json"));
     JsonNode actual = RunDirectory.JSON.readTree(directory.resolve("report.json"));
+    // The release did not report this field.
+    actual.get("swaps").forEach(swap -> ((ObjectNode) swap).remove("first_outcome_s"));
     for (String pointer :
         List.of("/limits", "/metrics", "/swaps", "/faults", "/invariants/total_order")) {
       assertThat(actual.requiredAt(pointer)).isEqualTo(expected.requiredAt(pointer));
