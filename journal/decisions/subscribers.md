@@ -38,9 +38,28 @@ A subscriber that waits for an unreachable archive says so in its status. Ending
 `archive read` printed 98,000 messages/s, because it built a `String` for each payload, escaped it by code point, and serialized each line through Jackson.
 `MessageFormatter` escapes bytes through a table without a branch, and decodes only actual UTF-8 sequences. A first version fell back to the slow path for any
 payload with a byte above 127. The scenarios' payloads start with a binary timestamp, so that gained nothing there: 123,000 messages/s.
-Batches are formatted on the common pool, which leaves decompression and the write to the reading thread.
+Formatting batches on the common pool gave about 500,000 messages/s into a pipe, so their writes run there too. The reading thread only decompresses and copies.
 
 ## Evidence
 
 The simulator runs subscribers and checkpoints under its random faults (`baton simulate --archive --readers`), and the checker compares their callbacks with the members'.
 That found [a false `HISTORY_TRIMMED`](../bugs/restart/subscriber-at-an-empty-slot.md).
+
+A model-written test of a mixed group found that a subscriber never ended there: the earlier release refused the handshake, the newer one answered `UNSUPPORTED`,
+and the two reasons did not agree. That refusal is now `UNSUPPORTED` too. It was verified on real processes of both builds, and has no automated test.
+
+## The run with 40 members
+
+The [only run](../../docs/subscribers.md#measurements) of the full scenario missed both latency targets. It was the first process tree on a fresh virtual machine, and had 10% steal time on average.
+Every sixth second, as the median of the samples:
+
+| Period | With subscribers: p50, p99 | The control run: p50, p99 |
+| --- | --- | --- |
+| The first 60 s | 48 ms, 103 ms | 4.8 ms, 15 ms |
+| From 66 s, with the catch-up and the kill | 5.8 ms, 17.4 ms | 4.5 ms, 17.3 ms |
+
+The steal time by second was not kept, but it is probably not the whole cause. A run with 12 members and ten subscribers, on 16 CPUs of a busy machine, also started in an overload,
+for 28 s, and its control run did not: p99 9.7 s against 66 ms. In its last 10 s, the p99 was 60 to 70 ms against 30 to 40 ms.
+
+The subscribers share the members' CPUs, and ten cold JVMs compile while the load starts at its full rate. That is the first suspect. The second is that several lagging subscribers
+read from disk, which prolongs an overload. Neither was tested. Next, run the subscribers on CPUs or machines of their own.
