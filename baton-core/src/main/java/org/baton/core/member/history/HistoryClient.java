@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.baton.api.Peer;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.text.PlainTextLogger;
@@ -56,10 +55,6 @@ final class HistoryClient {
     } else if (current != null) {
       startAttempt(current.call(), 0, 0);
     }
-  }
-
-  void removeSources(Predicate<Peer> filter) {
-    setSources(sources.stream().filter(filter.negate()).toList());
   }
 
   /** {@code onFailure} runs once every source has failed, was busy, or lacks the data. */
