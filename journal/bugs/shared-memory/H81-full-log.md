@@ -31,7 +31,7 @@ In each, the group waited for one node that could not hold the next slot.
 
 Keeping only the bytes free for the copy failed the script: they were in two pieces. A limit of 0 instead of the lowest one made the leader's flow control divide by zero.
 
-**What remains.** A block in these seeds takes a quarter of the log, and at most a twenty-seventh of a real one. The six seeds pass, and the other 294 were not run again. Of 56 seeds with 5 to 10 members and up to 7 on a host, one still stalled until its
+**What remains.** A block in these seeds takes a quarter of the log, and at most a twenty-seventh of a real one. **The rate of failures has not been shown to fall:** on 8b33e779, before the last two fixes, a model-run audit found 7 failures in the first 300 seeds, against 6 at the start. On c3ddf77f five of the six seeds pass. Seed 255 stalls during its faults, as did seed 65 shortly before, without a stopped member; neither was examined. Of 56 seeds with 5 to 10 members and up to 7 on a host, one still stalled until its
 stopped members resumed: they pinned 40% of the log, and the rest could not hold the node's own 306 KB, their copy and the next slot. That seed passes since the limit's update, but nothing frees such a log, so H81 stays open. The log is still freed only from its start.
 Freeing single chunks would end all copies, but readers find records through an unbroken chain of segments.
 

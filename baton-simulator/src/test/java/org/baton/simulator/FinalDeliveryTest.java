@@ -15,6 +15,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class FinalDeliveryTest {
+  /** The backlog then exceeds what the node's cache reads ahead. */
+  private static final int LARGE_PAYLOAD_BYTES = 50_000;
+
   @Test
   void evictedMemberDeliversItsBacklogFromSharedMemory() {
     var outcome =
@@ -48,22 +51,20 @@ final class FinalDeliveryTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "O22: an evicted member does not fetch the backlog that its node's memory lacks",
+      failure = "expected: \\d{4}L but was: \\d{1,4}L")
   void evictedMemberDeliversTheBacklogThatItLeftToTheArchives() {
-    assertDeliversBacklog(RestartScripts.createSettings(3), 2, 8 << 20);
+    assertDeliversBacklog(RestartScripts.createSettings(3), 2, 8 << 20, LARGE_PAYLOAD_BYTES);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  void evictedMemberOfAMemoryOnlyGroupDeliversABacklogThatExceedsTheLog(int memberIndex) {
-    assertDeliversBacklog(ClusterSettings.of(3), memberIndex, 8 << 20);
-  }
-
-  @Test
   @KnownIssue(
       value = "O22: an evicted member does not fetch the backlog that its node's memory lacks",
       failure = "expected: \\d{4}L but was: \\d{1,4}L")
-  void evictedMemberDeliversABacklogThatExceedsTheLogAndTheCache() {
-    assertDeliversBacklog(ClusterSettings.of(3), 2, 8 << 20, 100_000);
+  void evictedMemberOfAMemoryOnlyGroupDeliversABacklogThatExceedsTheLog(int memberIndex) {
+    assertDeliversBacklog(ClusterSettings.of(3), memberIndex, 8 << 20, LARGE_PAYLOAD_BYTES);
   }
 
   private static void assertDeliversBacklog(
