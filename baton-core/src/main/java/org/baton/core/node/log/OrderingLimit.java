@@ -68,7 +68,8 @@ final class OrderingLimit {
       }
       allowed.add(queue.remove());
     }
-    // Held runs may exhaust the limit while their predecessors wait for space in their writer's log.
+    // Held runs may exhaust the limit while their predecessors wait for space in their writer's
+    // log.
     boolean isLimited = availableBytes <= 0 || (!queue.isEmpty() && allowedBytes >= availableBytes);
     RunSequence runs = RunSequence.takeFrom(allowed);
     allowed.reversed().forEach(queue::addFirst);
