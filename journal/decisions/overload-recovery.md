@@ -17,12 +17,13 @@ All figures are single runs. "Scaled" is the script of `ScaledOverloadTest`: six
 
 | Change | Evidence | Its gain |
 | --- | --- | --- |
-| Near the minimum target delay, the window is probed once in 4 s, or when the rate drops by a quarter | Noise kept the estimate unsettled, so the window was halved for 35 to 45% of an overload, not for a tenth. Real: a probe lost about a quarter of the rate. Scaled: 78,000/s without probes, against 60,000 to 68,000 | Real, the burst's third to ninth second: 649,000 to 765,000/s before, and 813,000 to 934,000 after. The two runs also differ by the next row, by other changes of that hour and by the machine's noise; a third, during a build, had 719,000 to 841,000 |
+| Near the minimum target delay, the window is probed once in 4 s, or when the rate drops by a quarter | Noise kept the estimate unsettled, so the window was halved for 35 to 45% of an overload, not for a tenth. Real: a probe lost about a quarter of the rate. Scaled: 78,000/s without probes, against 60,000 to 68,000 | Real, the burst's third to ninth second: 649,000 to 765,000/s before, and 813,000 to 934,000 after. The two runs also differ by the next row, by other changes of that hour and by the machine's noise; two later ones on a busier machine had 719,000 to 841,000 and 658,000 to 787,000, so the gain is not established |
 | A sender on a late node claims what it has sent during the last window, not its backlog | Three of nine shares belonged to senders that turned them over more slowly | Scaled, five seeds: 62 to 77% instead of 50 to 73, with a longer target delay and a quiet p99 of up to 450 ms |
-| The window does not shrink for 0.5 s after a change of the group's state, and no probe starts | Real: a stall of 109 ms took the window from 85 to 24 MB, the successor then halved it for a probe, and the rate needed 1.2 s to return | HOLD_GAIN |
+| The window does not shrink for 0.5 s after a change of the group's state, and no probe starts | Real: a stall of 109 ms took the window from 85 to 24 MB, the successor then halved it for a probe, and the rate needed 1.2 s to return | Real, with the next row: a goodput of 0.77 instead of 0.63, on a machine that was a fifth slower. The quiet p99 was 234 ms instead of 216 |
 | A resend timeout repeats the lost runs of every writer, and dropped runs are repeated at once | Real, once in two runs: after the crash, most senders were stuck for up to 20 s, and the group delivered 60,000 of 150,000/s. We did not reproduce it. In the code, a limited slot dropped held runs without telling their senders, who then needed one timeout for each writer, and each repetition lengthened the timeout | Not measured, beyond `ResendTest` |
 | Bulk frames for a demoted node are discarded beyond 5 s and the tail, and on its notice of a skip | | Three hosts, one link at a tenth: a writer's queue stays at 4 to 8 MB, and grew by 1.6 MB/s before |
-| A busy sender gets `BACKPRESSURE` once no majority has answered for 1.5 s | A new send waited behind 3.5 s of queued ones | The queue holds 1.5 s. RESUME_GAIN |
+| A busy sender gets `BACKPRESSURE` once no majority has answered for 1.5 s | A new send waited behind 3.5 s of queued ones | The queue holds 1.5 s. Twelve members at 150,000/s resumed after 2.9 s instead of 3.6, on a busy machine |
+| Above eight nodes, a sender puts at most 0.5 MB/s into its preferred lane before it spreads its runs | Ten scaled hosts in a market open: three busy senders' uplinks were at 95 to 100%, and others at 30 to 45%. Each relay sends nine copies of that lane | Four seeds: the burst is carried in full, with a quiet p99 of 50 to 70 ms instead of 200 to 400. With four slow hosts, no clear change. From 40 nodes on, the limit was already this low |
 
 ## O46 is not the old queues
 
@@ -40,7 +41,9 @@ so even perfectly used links would fall to about 76%. Every way of spreading the
 | The lane with the fewest recent bytes of all senders (three, without probes) | **49**, against 61 | 76 to 81% |
 | The fourth row, with runs of at most 24 KB (three) | 63, against 59 | 57 to 65% |
 
-Two rows meet the tests' 70%, but only because they lower the best rate more than the worst. We kept the buckets.
+Two rows meet the tests' 70%, but only because they lower the best rate more than the worst. We kept the buckets. A lower allowance for the own lane, 1 MB/s, gave a mean of 57 against 61, and 58 to 77%.
+
+With all changes, the nine seeds have a mean of 61,000/s and 50 to 77%. Seed 1 passes its test again, and the two tests of the nine seeds remain expected failures.
 
 ## Which blocks may be discarded
 
@@ -66,6 +69,17 @@ The pace skipped the slow hosts, and the history took at most 26 MB/s of all arc
 ## The refusals at a steady rate
 
 In a benchmark of 300,000/s with 68 refusals, all were `BACKPRESSURE` between 0.3 and 3.0 s after the load began. The window starts at 1 MiB and the code is cold, so the group really is slower than its load. We take the 0 to 3 refusals of `four_hosts` for the same, and changed nothing.
+
+## What still stands in the way
+
+| Obstacle | Measurement |
+| --- | --- |
+| After a partition, little is delivered for almost 2 s | The first two seconds delivered 7,000 and 113,000 messages. In an earlier run the majority was back after 0.1 s, and nodes then pulled about 1,000 lost blocks each while the senders' timeouts were at their cap. The simulator recovers in 0.6 s |
+| A takeover in an overload misses a goodput of 0.8 | The stall is 110 to 125 ms, and the second after it delivered 479,000 of about 750,000 messages |
+| A starved leader | 18 members, the leader's host at 30%: replaced after 0.8 s, at the full rate. The p99 limits were missed before the fault too |
+| `slow_hosts.json` has no verdict | A cut of 24 members did not carry its load before the fault, because other work had the cores. It evicted nobody |
+| Leaders change in an overload of 32 nodes | Overload seed 120 has four changes, and a goodput of 30% |
+| A turn reads all control frames that have arrived | In overload seed 10, a host with 2.2% of its CPU time is evicted, and is told after 24 s. The simulator charges its long turn at the starved speed even after the fault. Level 1 does the same |
 
 ## The count of flow controls
 
