@@ -74,11 +74,12 @@ but a member at level 1 still sends their messages, so that would delete nothing
 
 ### The storm
 
-`detector_storm.json` did not exit 0 in any of these single runs on 16 cores, which other work shared. Nobody was evicted unexpectedly in any, and both swaps completed.
+`detector_storm.json` did not exit 0 in any of these single runs. All but the second had 16 cores, which other work shared. Nobody was evicted unexpectedly in any, and both swaps completed.
 
 | Members, and messages/s | Result |
 | --- | --- |
 | 100 at 30,000 | The machine delivered a fifth of the load before the first pause. The crash was removed after 6.3 s |
+| 100 at 30,000, on 32 idle cores | Every invariant held. The cold processes delivered a third of the load before the first pause and during the storm, and 70,000/s after it. Sends were refused |
 | 50 at 15,000 | It had a backlog at the first pause, and refused sends. The crash was removed after 2.3 s |
 | 24 at 15,000, with 10 waves | Nothing was refused, and the crash was removed after 2 s. The stall was 1,063 ms against a limit of 500, and the p99 never fell below 100 ms |
 

@@ -31,6 +31,19 @@ The first step lacked the wider window and the deferred resend, probed after 20 
 | The leader leaves | 152 | 175 | 87 |
 | The leader's host is killed | 172 | 195 | 102 |
 
+`host_faults.json` itself then ran twice at 5d34562d, on an otherwise idle 32-core machine. That build has other changes too, and the earlier figure is [one run on another day](takeover.md#what-still-stands-in-the-way).
+The CPUs of the worse run waited 219 s for the hypervisor, and those of the other 24 s. Every invariant held. The file still exits 3.
+
+| Event | Earlier | Now | Limit | Half of 0.3.0 |
+| --- | --- | --- | --- | --- |
+| A delegate is paused | 445 | 208, 302 | 150 | 225 to 255 |
+| The leader is paused | 284 | 182, 182 | 150 | 165 to 195 |
+| A delegate is killed | 97 | 70, 52 | 50 | 55 to 155 |
+| The leader is killed | 172 | 62, 72 | 75 | 105 to 225 |
+| The leader leaves | 132 | 37, 55 | 25 | 65 to 110 |
+| The leader's host is killed in a swap | 158 | 66, 88 | 100 | 75 to 85 |
+| Ten members rejoin, which nothing here addresses | 65 | 67, 122 | 50 | 100 to 225 |
+
 ## Wrong guesses
 
 - **The resignation first made a leave slower.** The view without the leaver names the standby as a substitute, and the takeover rule took that for the member that had resigned. So the
@@ -55,7 +68,7 @@ Trusting the statuses instead of the detector changed no seed: the other nodes e
 
 ## The metaspace
 
-Without an AOT cache, a warm-up crossed `MetaspaceSize=38m` three times, at 73 to 203 ms each, and ended within a tenth of the next threshold. A takeover loads up to 31 further classes. The threshold is now 52 MiB.
+Without an AOT cache, a warm-up crossed `MetaspaceSize=38m` three times, at 73 to 203 ms each, and ended within a tenth of the next threshold. A takeover loads up to 31 further classes. The threshold is now 52 MiB. We have not measured that, nor run the soak with it.
 
 ## What still stands in the way
 
