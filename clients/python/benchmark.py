@@ -153,6 +153,7 @@ def measure_subscribers() -> None:
         group.start_daemon("a", "--found", "--archive-members=1")
         member = CheckedMember(group.get_socket_path("a"), GROUP, has_state=False)
         group.enter_context(member)
+        next(event for event in member if isinstance(event, View))
         address = member.peer.address
         path = group.start_subscriber_daemon("s", address)
         for payload_bytes, seconds in (PAYLOAD_SIZES[0], 15), (PAYLOAD_SIZES[-1], 3):
