@@ -81,7 +81,7 @@ public final class RepairSources {
 
   /**
    * Returns the source for an attempt, counted from 0, or null if this node is alone. It adds the
-   * source to {@code askedSources}, and picks no neighbor twice while it has an alternative.
+   * source to {@code askedSources}, and picks no node twice while it has an alternative.
    *
    * @param holderId a node that is known to have had the data
    * @param originId the node that created the data
@@ -100,6 +100,7 @@ public final class RepairSources {
         };
     if (source == null
         || source.equals(current.getSelf())
+        || askedSources.contains(source)
         || !(mayConnect || wasJustHeard(source))) {
       source = selectLinkedSource(current, askedSources);
     }

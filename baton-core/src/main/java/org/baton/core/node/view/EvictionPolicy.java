@@ -95,9 +95,14 @@ final class EvictionPolicy {
               && !liveness.isReconnecting()
               && isConfirmed(observers, responsiveVoters))
           || silenceNanos >= timing.getProgressTimeoutNanos()) {
-        if (isDue(node, maxSilenceNanos + timing.getGracePeriodNanos(), reports)) {
+        // Each failover loses part of a silence, and more of them may follow.
+        long maxTimeoutNanos =
+            leadershipNanos + timing.getGracePeriodNanos() < maxSilenceNanos
+                ? timing.removalDeadlineNanos() / 2
+                : Long.MAX_VALUE;
+        if (isDue(node, maxSilenceNanos + timing.getGracePeriodNanos(), maxTimeoutNanos, reports)) {
           failedNodes.add(node);
-          isAnyDue = isAnyDue || isDue(node, maxSilenceNanos, reports);
+          isAnyDue = isAnyDue || isDue(node, maxSilenceNanos, maxTimeoutNanos, reports);
         }
       } else if (observers.refutingCount >= Math.max(observers.confirming.size(), 1)) {
         isLeaderFaulty |= silenceNanos >= timing.getPersistentFaultNanos();
@@ -219,10 +224,10 @@ final class EvictionPolicy {
     return nodes.stream().map(Peer::host).distinct().limit(MIN_OBSERVER_COUNT).count();
   }
 
-  private boolean isDue(Peer node, long silenceNanos, Map<Peer, Status> reports) {
+  private boolean isDue(Peer node, long silenceNanos, long maxTimeoutNanos, Map<Peer, Status> reports) {
     boolean isSuspected =
         reports.values().stream().anyMatch(status -> status.suspectIds().contains(node.id()));
-    long timeoutNanos = suspicions.getEvictionTimeoutNanos(isSuspected);
+    long timeoutNanos = Math.min(suspicions.getEvictionTimeoutNanos(isSuspected), maxTimeoutNanos);
     return liveness.isDown(node)
         || silenceNanos >= getEvictionTiming().getEvictionSilenceNanos(timeoutNanos);
   }
