@@ -224,7 +224,8 @@ final class EvictionPolicy {
     return nodes.stream().map(Peer::host).distinct().limit(MIN_OBSERVER_COUNT).count();
   }
 
-  private boolean isDue(Peer node, long silenceNanos, long maxTimeoutNanos, Map<Peer, Status> reports) {
+  private boolean isDue(
+      Peer node, long silenceNanos, long maxTimeoutNanos, Map<Peer, Status> reports) {
     boolean isSuspected =
         reports.values().stream().anyMatch(status -> status.suspectIds().contains(node.id()));
     long timeoutNanos = Math.min(suspicions.getEvictionTimeoutNanos(isSuspected), maxTimeoutNanos);
