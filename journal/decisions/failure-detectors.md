@@ -56,6 +56,8 @@ All of these are local decisions, so none needs a feature level. Nodes that fail
 | 3,500 | 3.75 s | 3.62 s |
 | 50 | Nobody was evicted in 11 pauses of a host for 1 s, the leader's included | |
 
+**The ceiling first had no margin.** In seed 1170 no detector suspected a crashed node, five leaders' delegates crashed in turn, and the removal took 5.1 s. A leader that has taken over during a silence now uses the former ceiling of 2.5 s.
+
 **A wrong guess.** A tight detector first made a failover slower, 80 ms against 57 in the simulator. The suspected leader still counted as an answering predecessor, for which a standby waits.
 The fixed rule is now nearly as fast as any verification, so a suspicion hastens a failover only by half of a probe's timeout, or on long round trips.
 
@@ -74,11 +76,12 @@ but a member at level 1 still sends their messages, so that would delete nothing
 
 ### The storm
 
-`detector_storm.json` did not exit 0 in any of these single runs on 16 cores, which other work shared. Nobody was evicted unexpectedly in any, and both swaps completed.
+`detector_storm.json` did not exit 0 in any of these single runs. All but the second had 16 cores, which other work shared. Nobody was evicted unexpectedly in any, and both swaps completed.
 
 | Members, and messages/s | Result |
 | --- | --- |
 | 100 at 30,000 | The machine delivered a fifth of the load before the first pause. The crash was removed after 6.3 s |
+| 100 at 30,000, on 32 idle cores | Every invariant held. The cold processes delivered a third of the load before the first pause and during the storm, and 70,000/s after it. Sends were refused |
 | 50 at 15,000 | It had a backlog at the first pause, and refused sends. The crash was removed after 2.3 s |
 | 24 at 15,000, with 10 waves | Nothing was refused, and the crash was removed after 2 s. The stall was 1,063 ms against a limit of 500, and the p99 never fell below 100 ms |
 
