@@ -15,6 +15,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Who replaces the coordinators](decisions/candidate-order.md)
 - [History, and catching up from it](decisions/catch-up.md)
 - [The tests that changed in 0.4.0](decisions/changed-tests-of-0.4.0.md)
+- [Catching up must cost less than keeping up](decisions/cheap-catch-up.md)
 - [The time of the checks](decisions/ci-time.md)
 - [Code review](decisions/code-review.md)
 - [Workers compress and decompress](decisions/codec-workers.md)
@@ -40,22 +41,27 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Founding](decisions/founding.md)
 - [Gaps, and one reader of the history](decisions/gaps.md)
 - [Shutting down the whole group](decisions/group-shutdown.md)
+- [Group time and ticks](decisions/group-time.md)
 - [The cost of measuring](decisions/harness-cost.md)
 - [History checking](decisions/history-checking.md)
+- [Huge pages](decisions/huge-pages.md)
 - [An independent check of the short path](decisions/independent-check-of-the-short-path.md)
 - [Joining and founding](decisions/joining.md)
 - [Slow nodes become leaves](decisions/leaves.md)
 - [One liveness table](decisions/liveness.md)
+- [Restart from a local checkpoint](decisions/local-checkpoints.md)
 - [The local socket](decisions/local-socket.md)
 - [Logging that cannot block](decisions/logging.md)
 - [The daemon's config file and its graceful leave](decisions/member-daemon.md)
 - [The member's JVM](decisions/member-jvm.md)
 - [Memory over 520 swaps](decisions/memory-over-many-swaps.md)
 - [Model checking the log and the restart](decisions/model-checking.md)
+- [Evidence before the commit](decisions/module-comparison.md)
 - [Whose fault it is](decisions/module-faults.md)
 - [Module loading and authorization](decisions/module-loading-and-authorization.md)
 - [What the guarantees promise about a module that ends its process](decisions/modules-that-end-their-process.md)
 - [Multicast overlays](decisions/multicast-overlays.md)
+- [Named senders](decisions/named-senders.md)
 - [Emulating the network of a scenario](decisions/network-emulation.md)
 - [A node's memory](decisions/node-memory.md)
 - [The host as the unit of networking](decisions/nodes.md)
@@ -64,12 +70,15 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [One wake-up for each member and slot](decisions/one-wake-up.md)
 - [How slots, votes and decisions travel](decisions/order-overlay.md)
 - [Latency of some of the senders](decisions/overload-limits.md)
+- [Goodput through probes, takeovers and recovered hosts](decisions/overload-recovery.md)
 - [Services that jars define](decisions/own-services.md)
 - [The pace of the fastest two thirds, and the median sender's latency](decisions/pace.md)
 - [The layers of the core](decisions/package-layers.md)
 - [Stalls while one member is paused](decisions/paused-members.md)
 - [A delegate polls, within a budget](decisions/polling.md)
 - [Segments over preallocated zeros](decisions/preallocated-segments.md)
+- [The read barrier](decisions/read-barrier.md)
+- [No relays at 40 nodes](decisions/relays.md)
 - [Repair that cannot overload a link](decisions/repair.md)
 - [One measure of slowness](decisions/response-times.md)
 - [Views on disk, and the restart](decisions/restart-from-disk.md)
@@ -88,9 +97,11 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Transfer of snapshots and jars](decisions/state-transfer.md)
 - [Members without state](decisions/stateless-members.md)
 - [Checks that could not fail](decisions/stricter-checks.md)
+- [Subscribers read the archives](decisions/subscribers.md)
 - [What a swap costs a member](decisions/swap-cost.md)
 - [Requests that run once, and rollbacks that go one way](decisions/swap-history.md)
 - [Switchover: rebind, cold start or barrier](decisions/switchover.md)
+- [The stalls at a takeover, a failover and a leave](decisions/takeover-stalls.md)
 - [Taking over a node](decisions/takeover.md)
 - [Threads, and a handler that never returns](decisions/threads-and-watchdog.md)
 - [Where the time goes on 40 machines](decisions/time-on-40-machines.md)
@@ -98,49 +109,49 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Transport: the event loop, stalls and handshakes](decisions/transport-connections.md)
 - [The cost of a frame, and what limits a group on one machine](decisions/wake-up-cost.md)
 - [Limits and weakened checks](decisions/weakened-checks.md)
+- [Zones](decisions/zones.md)
 
 ## Bugs: api
 
 - [H17: the delivery thread was replaced](bugs/api/H17-delivery-thread-is-replaced.md)
 - [L4: a send that fails halfway](bugs/api/L4-send-fails-halfway.md)
-- [O7: `close()` on an interrupted thread, and the Python client's recovery](bugs/api/O7-close-and-resolve-limit.md)
-- [A daemon exited instead of rejoining during a certificate renewal](bugs/api/O7-rejoin-during-renewal.md)
 - [O10: two different stateful applications can share a group (no fix is possible)](bugs/api/O10-different-applications.md)
 - [O35: short actions of send futures overlapped](bugs/api/O35-result-actions-overlap.md)
+- [O7: `close()` on an interrupted thread, and the Python client's recovery](bugs/api/O7-close-and-resolve-limit.md)
+- [A daemon exited instead of rejoining during a certificate renewal](bugs/api/O7-rejoin-during-renewal.md)
+- [A reason combined one member's name with another's id](bugs/api/W15-node-named-as-member.md)
+- [W16: on a follower, `getStatus()` was older than the running `onView`](bugs/api/W16-status-older-than-view-callback.md)
+- [W22: a joiner ignored `archiveMembers`, and O44: spellings in the config file](bugs/api/W22-ignored-founding-settings.md)
 - [`SENDER_UNKNOWN` came from old state](bugs/api/W4-sender-unknown.md)
 - [The status and `onRoles` were wrong around joins and leaves](bugs/api/W5-status-and-roles.md)
 - [Monitoring hid outages](bugs/api/W6-hidden-outages.md)
 - [W9: a swap id with an unpaired surrogate split the replicated state](bugs/api/W9-unpaired-surrogate.md)
-- [A reason combined one member's name with another's id](bugs/api/W15-node-named-as-member.md)
-- [W16: on a follower, `getStatus()` was older than the running `onView`](bugs/api/W16-status-older-than-view-callback.md)
-- [W22: a joiner ignored `archiveMembers`, and O44: spellings in the config file](bugs/api/W22-ignored-founding-settings.md)
 - [Three small faults in the result thread, `baton send` and `warmUp`](bugs/api/send-result-warm-up-faults.md)
 
 ## Bugs: archive
 
-- [A full archive was not marked as failed](bugs/archive/H3-full-archive-not-failed.md)
-- [Joiners could not repair a group with too few working disks](bugs/archive/H3-too-few-working-disks.md)
-- [Slow disks stopped delivery for good](bugs/archive/H9-slow-disks.md)
 - [H18: a jar larger than the free disk space stopped the group](bugs/archive/H18-jar-exceeds-free-space.md)
 - [A member could not terminate while a disk write hung](bugs/archive/H25-hung-disk-blocks-termination.md)
 - [H29: one full temporary directory blocked the restart](bugs/archive/H29-full-temporary-directory.md)
 - [H29: the fallback for spool files selected a read-only data directory](bugs/archive/H29-spool-on-read-only-disk.md)
+- [A full archive was not marked as failed](bugs/archive/H3-full-archive-not-failed.md)
+- [Joiners could not repair a group with too few working disks](bugs/archive/H3-too-few-working-disks.md)
 - [A new archive member whose snapshots failed had a veto on joins and leaves](bugs/archive/H36-second-member-without-snapshots.md)
 - [One slot exceeded every disk, and the archive members replaced each other for good](bugs/archive/H42-slot-exceeds-small-disks.md)
 - [H63: a disk that filled before its segment did stopped the group for good](bugs/archive/H63-segment-fills-the-disk.md)
-- [A segment that was truncated under traffic still counted as synced](bugs/archive/L3-truncated-segment.md)
+- [Slow disks stopped delivery for good](bugs/archive/H9-slow-disks.md)
 - [A restart delivered entries that were only in the page cache](bugs/archive/L11-failed-sync.md)
 - [The status listed a departure that a restart then changed](bugs/archive/L15-undurable-departure.md)
 - [L20: an aborted swap deleted an archive's history](bugs/archive/L20-aborted-swap-deletes-history.md)
 - [L25: a deletion could truncate a file of a backup](bugs/archive/L25-deletion-truncates-a-new-link.md)
 - [L28: a wrong wall clock deleted all history](bugs/archive/L28-wall-clock-deletes-history.md)
-- [A deleted directory was not rebuilt, and history kept the last inodes](bugs/archive/O6-lock-and-inodes.md)
+- [A segment that was truncated under traffic still counted as synced](bugs/archive/L3-truncated-segment.md)
 - [A second reader released the lock of the first](bugs/archive/O10-reader-locks.md)
 - [Small disks stopped the group or its restart](bugs/archive/O10-small-disks.md)
 - [A donor was evicted by its second slow snapshot](bugs/archive/O12-repeated-slow-snapshots.md)
 - [A former archive member kept its files beyond the history limits](bugs/archive/O15-former-archive.md)
 - [O18: a slow archive disk evicted a socket client with a large snapshot](bugs/archive/O18-snapshot-to-slow-disk.md)
-- [`archive read` skipped retained messages, and refused intact ones](bugs/archive/W7-archive-read.md)
+- [A deleted directory was not rebuilt, and history kept the last inodes](bugs/archive/O6-lock-and-inodes.md)
 - [Two small wrong answers of the commands](bugs/archive/W10-safe-to-stop-and-evict.md)
 - [W11: the abandoned end of the backup's own generation joined](bugs/archive/W11-abandoned-end-of-a-generation.md)
 - [W12: `status` called both members of a group of two safe to stop](bugs/archive/W12-pair-safe-to-stop.md)
@@ -148,10 +159,10 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [W17: `archive read --generation` ended early, with exit code 0](bugs/archive/W17-archive-read-ends-early.md)
 - [W19: after a forced restart, `archive read --generation` still ended early with exit code 0](bugs/archive/W19-archive-read-after-a-forced-restart.md)
 - [W23: nothing verified a file until it was needed](bugs/archive/W23-unverified-files.md)
+- [`archive read` skipped retained messages, and refused intact ones](bugs/archive/W7-archive-read.md)
 
 ## Bugs: eviction
 
-- [Orderly shutdowns hung](bugs/eviction/H7-leave-never-ends.md)
 - [An evicted member was never told](bugs/eviction/H10-evicted-member-not-told.md)
 - [A leave just after a silent crash ended a group of three](bugs/eviction/H19-leave-after-silent-crash.md)
 - [A hung joiner kept all others out of a view of one](bugs/eviction/H20-hung-second-member.md)
@@ -162,8 +173,10 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Two slow donors stopped a group of three](bugs/eviction/H51-concurrent-donors.md)
 - [A lagging leaver lost its last source in a rolling restart](bugs/eviction/H60-leaver-without-source.md)
 - [H62: a learner that had crashed during a pause was promoted](bugs/eviction/H62-learner-crashes-during-pause.md)
+- [Orderly shutdowns hung](bugs/eviction/H7-leave-never-ends.md)
 - [H70: after a restart from disk, an evicted member that knew no current address was never told](bugs/eviction/H70-evicted-member-after-a-restart.md)
 - [H74: an evicted member behind a rejecting firewall was never told](bugs/eviction/H74-evicted-member-behind-a-firewall.md)
+- [A majority waited 16 s for a node that had skipped](bugs/eviction/H80-skipped-blocks-delay-a-pull.md)
 - [A member ended as `LEFT` without its last messages](bugs/eviction/L9-leaver-misses-messages.md)
 - [L9: `LEFT` after a dropped backlog](bugs/eviction/L9-left-after-close.md)
 - [O1: a removal is late while the leader keeps changing (open)](bugs/eviction/O1-leader-churn.md)
@@ -171,13 +184,13 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A partial partition delayed the new leader](bugs/eviction/O1-partial-partition.md)
 - [The excuses in the removal checks](bugs/eviction/O1-removal-checks.md)
 - [Slow blocks delayed a removal to 8 s](bugs/eviction/O1-slow-blocks.md)
+- [Members crash between a view's commit and its delivery (open)](bugs/eviction/O10-crash-before-view-delivery.md)
+- [O22: a lagging member lost its backlog when the group ended it](bugs/eviction/O22-backlog-at-termination.md)
 - [Cold joiners were evicted as silent](bugs/eviction/O3-cold-joiners.md)
 - [A joiner, or a full temporary directory, got a running member evicted](bugs/eviction/O3-evictions-of-running-members.md)
 - [Half a second of TCP resets evicted a running member](bugs/eviction/O3-rejecting-firewall.md)
 - [O3: resets within one host evict running members (not a bug)](bugs/eviction/O3-resets-within-one-host.md)
 - [Members of one host that started together formed two nodes](bugs/eviction/O3-two-nodes-on-one-host.md)
-- [Members crash between a view's commit and its delivery (open)](bugs/eviction/O10-crash-before-view-delivery.md)
-- [O22: a lagging member lost its backlog when the group ended it](bugs/eviction/O22-backlog-at-termination.md)
 - [A flapping even split evicted a healthy host](bugs/eviction/O39-flapping-split.md)
 - [The checker took a late announcement for a commit without a majority](bugs/eviction/late-view-false-alarm.md)
 
@@ -192,10 +205,9 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [H32: a module that forwards a block to its own member hung the protocol threads](bugs/flow/H32-self-addressed-forward.md)
 - [H39: throughput collapses under steal time](bugs/flow/H39-collapse-under-steal.md)
 - [Slow callbacks that sent built an unbounded backlog](bugs/flow/H61-slow-callbacks-that-send.md)
-- [A slow member was evicted by another host's limit](bugs/flow/O2-foreign-limit.md)
-- [A joiner that lagged by 5 s never entered the view](bugs/flow/O5-lagging-joiner.md)
 - [Overloads that miss speed targets](bugs/flow/O10-overload-misses.md)
 - [Several slow members of one host never caught up](bugs/flow/O10-slow-members-of-one-host.md)
+- [A slow member was evicted by another host's limit](bugs/flow/O2-foreign-limit.md)
 - [A leave got a lagging node evicted](bugs/flow/O23-repair-behind-backlog.md)
 - [A takeover restored the roles of a lagging node](bugs/flow/O24-lag-after-takeover.md)
 - [O27: a trial took one burst for a flood](bugs/flow/O27-burst-counts-as-flood.md)
@@ -207,16 +219,12 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A host behind one delayed link kept the only leaf](bugs/flow/O33-sole-accuser-keeps-the-leaf.md)
 - [A starved or distant leader kept leading](bugs/flow/O41-slow-leader.md)
 - [Quiet senders waited behind large messages](bugs/flow/O42-large-messages.md)
+- [A joiner that lagged by 5 s never entered the view](bugs/flow/O5-lagging-joiner.md)
+- [Repetitions and fenced messages used up a sender's credit for good](bugs/flow/credit-of-dropped-runs.md)
 - [A crashed leader's last checkpoint ended the suspension of slow modules](bugs/flow/stale-checkpoint-ends-suspension.md)
 
 ## Bugs: restart
 
-- [H5: faulty archives blocked a restart that the other disks could carry](bugs/restart/H5-faulty-archives-block-restart.md)
-- [H5: one faulty member blocked the restart of all](bugs/restart/H5-one-member-blocks-restart.md)
-- [H5: refusals at different times ended a waiting member](bugs/restart/H5-stale-seed-refusals.md)
-- [H6: restarts that never ended in plain use](bugs/restart/H6-restart-never-ends.md)
-- [Slow and leftover snapshots kept a restart from ending](bugs/restart/H6-snapshots-block-restart.md)
-- [H8: a restored member reported index 0](bugs/restart/H8-restored-member-reports-no-position.md)
 - [H21: a seed's second address blocked the restart](bugs/restart/H21-dual-stack-seed.md)
 - [H28: a backup from before a rename blocked the restart](bugs/restart/H28-backup-before-rename.md)
 - [H30: a disk that hung at the start blocked the restart](bugs/restart/H30-hung-disk-at-start.md)
@@ -225,31 +233,38 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [H43: a termination during `restore` became `FAILED`](bugs/restart/H43-termination-during-restore.md)
 - [H45: backups from hard links counted as damaged](bugs/restart/H45-linked-backup.md)
 - [H46: a hung application on the last leaver blocked the restart](bugs/restart/H46-hung-last-leaver.md)
+- [H5: faulty archives blocked a restart that the other disks could carry](bugs/restart/H5-faulty-archives-block-restart.md)
+- [H5: one faulty member blocked the restart of all](bugs/restart/H5-one-member-blocks-restart.md)
+- [H5: refusals at different times ended a waiting member](bugs/restart/H5-stale-seed-refusals.md)
 - [H52: a restart waited for good, although every directory answered](bugs/restart/H52-stored-state-blocks-restart.md)
 - [H57: a disk that hung after its member had read it blocked the restart](bugs/restart/H57-disk-hangs-after-its-read.md)
 - [H59: a force was ignored while too few disks could store the restart](bugs/restart/H59-force-behind-stuck-proposal.md)
+- [H6: restarts that never ended in plain use](bugs/restart/H6-restart-never-ends.md)
+- [Slow and leftover snapshots kept a restart from ending](bugs/restart/H6-snapshots-block-restart.md)
 - [H67: a failed deletion of a forced generation ended the member](bugs/restart/H67-failed-deletion-of-a-forced-generation.md)
 - [H71: a backup by `cp -al` could lack a new segment](bugs/restart/H71-backup-lacks-a-new-segment.md)
 - [H72: a restart never completed if only a slow disk had the last entries](bugs/restart/H72-slow-source-of-the-last-entries.md)
 - [H77: one slow disk delays a restart that the others could complete](bugs/restart/H77-slow-disk-delays-a-restart.md)
+- [H8: a restored member reported index 0](bugs/restart/H8-restored-member-reports-no-position.md)
 - [L1: one directory counted for two members](bugs/restart/L1-one-directory-one-member.md)
-- [`resolve` answered from a generation that a crash then discarded](bugs/restart/L2-resolve-in-provisional-generation.md)
-- [L6: a restart mixed two histories of release 0.1.0 or 0.2.0](bugs/restart/L6-histories-without-founders.md)
-- [Histories had no identity](bugs/restart/L6-history-identity.md)
-- [A lagging member skipped a message after its source archive was rebuilt](bugs/restart/L7-reused-archive-name.md)
 - [L13: the last member to leave had the only copy](bugs/restart/L13-last-member.md)
 - [L14: old copies of a whole host formed a second group](bugs/restart/L14-old-copy-of-a-host.md)
 - [L14: a founder's old copy restarted alone, beside the running group](bugs/restart/L14-old-copy-restarts-alone.md)
 - [Replacing one of two members left one copy](bugs/restart/L16-view-of-two-with-one-archive.md)
 - [L19: a restart undid a swap that a view of one had completed](bugs/restart/L19-swap-in-view-of-one.md)
+- [`resolve` answered from a generation that a crash then discarded](bugs/restart/L2-resolve-in-provisional-generation.md)
 - [L21: a truncation reverted a forced restart that had accepted messages](bugs/restart/L21-truncation-reverts-forced-restart.md)
 - [L22: a backup of the last leaver restarted with a stale member](bugs/restart/L22-cold-backup-of-last-leaver.md)
 - [L26: a repeated founder formed a second group](bugs/restart/L26-repeated-founder.md)
 - [L27: a lone founder accepted messages on one disk](bugs/restart/L27-founder-accepts-on-one-disk.md)
 - [L29: a hung disk counted as an answer](bugs/restart/L29-hung-disk-answers.md)
+- [L6: a restart mixed two histories of release 0.1.0 or 0.2.0](bugs/restart/L6-histories-without-founders.md)
+- [Histories had no identity](bugs/restart/L6-history-identity.md)
+- [A lagging member skipped a message after its source archive was rebuilt](bugs/restart/L7-reused-archive-name.md)
 - [O14: a founder that stopped before its first view could not found again](bugs/restart/O14-founder-cannot-found-again.md)
 - [O34: the checker took a reverted forced generation for an ancestor](bugs/restart/O34-checker-and-reverted-generations.md)
 - [W14: a restart said that no intact view record had answered, although two had](bugs/restart/W14-restart-denies-intact-records.md)
+- [A subscriber reported trimmed history at a restart, although nothing was trimmed](bugs/restart/subscriber-at-an-empty-slot.md)
 
 ## Bugs: restart jars
 
@@ -265,12 +280,12 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [H68: after a crash, a jar that was copied early took the space of the entries](bugs/restart-jars/H68-early-jar-after-a-crash.md)
 - [A survivor's load failed before the forced member's](bugs/restart-jars/H69-survivor-fails-before-forced-member.md)
 - [H75: a survivor of a forced restart fails on the fallback module](bugs/restart-jars/H75-survivor-fails-on-the-fallback.md)
+- [L23: the candidate's local failure undid a completed swap](bugs/restart-jars/L23-candidate-rolls-module-back.md)
+- [L24: a crash during a restart rolled a completed swap back](bugs/restart-jars/L24-restart-gives-up-a-jar.md)
 - [L8: a restart replayed a commit whose jar no archive had](bugs/restart-jars/L8-commit-without-its-jar.md)
 - [L8: an interrupted restart never reported a swap's outcome](bugs/restart-jars/L8-swap-outcome-in-restart.md)
 - [L8: a swap completed while no archive had its jar](bugs/restart-jars/L8-swap-without-its-jar.md)
 - [`history` showed a swap that a restart then undid](bugs/restart-jars/L8-undurable-swap-in-history.md)
-- [L23: the candidate's local failure undid a completed swap](bugs/restart-jars/L23-candidate-rolls-module-back.md)
-- [L24: a crash during a restart rolled a completed swap back](bugs/restart-jars/L24-restart-gives-up-a-jar.md)
 - [O21: a forced restart lost a jar that it had downloaded](bugs/restart-jars/O21-forced-restart-loses-jar.md)
 - [O37: a restart rolled back a multicast module that was still loading](bugs/restart-jars/O37-loading-module-is-rolled-back.md)
 
@@ -282,39 +297,39 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A takeover before the unloading stops a full node](bugs/shared-memory/H73-takeover-before-the-unloading.md)
 - [A slot that is not durable pins a full node's backlog](bugs/shared-memory/H76-undurable-slot-pins-the-backlog.md)
 - [Undurable slots fill a full node's log](bugs/shared-memory/H78-undurable-slots-fill-a-full-node.md)
+- [Full logs stalled the group, and failed delegates](bugs/shared-memory/H81-full-log.md)
 - [A node discarded its log for a paused voter](bugs/shared-memory/L10-paused-voter.md)
 - [A slow host with a full directory throttled the group](bugs/shared-memory/O25-slow-full-host.md)
-- [Full logs stalled the group, and failed delegates](bugs/shared-memory/H81-full-log.md)
 
 ## Bugs: socket
 
 - [Socket clients were evicted for slow snapshots and restores](bugs/socket/H11-socket-snapshot-allowances.md)
 - [Hung joiners became the majority](bugs/socket/H47-hung-joiners.md)
-- [L5: an interrupted write of the Python client](bugs/socket/L5-python-interrupted-send.md)
 - [L17: an interrupted read of the Python client](bugs/socket/L17-python-interrupted-receive.md)
-- [The local socket refused sends against its documented rule](bugs/socket/O7-socket-backpressure.md)
+- [L5: an interrupted write of the Python client](bugs/socket/L5-python-interrupted-send.md)
 - [The local socket answered BUSY after a disconnect during a snapshot](bugs/socket/O10-busy-after-disconnect.md)
 - [The daemon cut off a leaving client](bugs/socket/O13-leaving-client-cut-off.md)
 - [A signal handler that called the Python client ended its connection](bugs/socket/O17-python-signal-handler.md)
 - [O20: a signal handler's write failed during a blocked write](bugs/socket/O20-python-handler-during-write.md)
 - [A slow socket client was evicted as stalled](bugs/socket/O26-slow-socket-client.md)
+- [The local socket refused sends against its documented rule](bugs/socket/O7-socket-backpressure.md)
 - [W18: a signal handler's send was reported as refused, and delivered](bugs/socket/W18-python-handler-send-reported-refused.md)
 
 ## Bugs: swap
 
 - [H1: a module's mistake stopped the group](bugs/swap/H1-module-mistakes.md)
-- [H2: a module that echoes its messages stopped the group](bugs/swap/H2-echoing-module.md)
 - [H12: correct jars within the documented size exhausted the heap](bugs/swap/H12-large-jars.md)
 - [H13: waiting for a swap in the first view](bugs/swap/H13-swap-in-first-view.md)
+- [H2: a module that echoes its messages stopped the group](bugs/swap/H2-echoing-module.md)
 - [H26: a null in a swap request terminated the member](bugs/swap/H26-null-in-a-swap-request.md)
 - [H38: `swap(null)` terminated the member](bugs/swap/H38-null-swap-request.md)
+- [O10: stuck module code kept its thread](bugs/swap/O10-stuck-module-threads.md)
+- [O36: a swap to `direct` completed with 36 members](bugs/swap/O36-direct-above-32-members.md)
+- [O38: a local failure of `grid` rolls it back in a small group](bugs/swap/O38-grid-fails-on-one-small-host.md)
 - [O4: a correct module was rolled back, and faulty ones stayed](bugs/swap/O4-wrong-rollbacks.md)
 - [O8: valid jars and certificates were refused](bugs/swap/O8-refused-jars-and-certificates.md)
 - [O9: `module verify` passed a module that fails late](bugs/swap/O9-late-module-fault.md)
 - [Members did not start beside SLF4J 1.7 or Netty 4.1, and Netty's logging could block](bugs/swap/O9-library-versions.md)
-- [O10: stuck module code kept its thread](bugs/swap/O10-stuck-module-threads.md)
-- [O36: a swap to `direct` completed with 36 members](bugs/swap/O36-direct-above-32-members.md)
-- [O38: a local failure of `grid` rolls it back in a small group (open)](bugs/swap/O38-grid-fails-on-one-small-host.md)
 - [W1: an order module that orders nothing passed its trial](bugs/swap/W1-trial-without-its-leader.md)
 - [W2: a repeated swap request had a wrong outcome](bugs/swap/W2-repeated-requests.md)
 - [W3: rollbacks installed the wrong module](bugs/swap/W3-wrong-rollback-target.md)

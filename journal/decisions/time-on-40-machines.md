@@ -134,11 +134,40 @@ The burst delivered 518,000 of 650,000/s on a healthy host, or 80%, and the usua
 
 The questions: is the latency back at level 1's, does the burst reach 85% without the relays and with fewer probes, and do level 1's hosts lag on the same machines?
 
+Commit 8ee64845, on a fifth set. The median machine lost 4 to 6%, and the worst 18 to 33%. The limit had 19 and 38 ms before these runs, and 25 and 104 after them.
+
+| Market open, once each | 8ee64845 | Level 1 |
+| --- | --- | --- |
+| Delivered in the burst | The full rate on all 40 hosts | The full rate on 39. The last had half, and fell 8 s behind |
+| The median host's p50 and p99 | 36 and 100 ms | 35 and 101 ms |
+| The last host's p99 | 2.7 s | 8.3 s |
+| The worst unaffected member's p99 in the burst | 197 ms | 7,416 ms |
+| The longest swap | 1.5 s | 5.4 s |
+| The stall when the leader's host is killed in a swap | 161 ms | 941 ms |
+| Limits missed | The p99 outside the burst, 321 against 80 ms, and the recovery, 9.5 against 5 s | Five |
+| The worst machine's steal time | 33% | 18% |
+
+Every invariant held, and nobody was evicted. **The full burst is this set's merit, and not the code's:** level 1 carried it too. We had expected the rarer probes to decide it, and cannot tell from these runs.
+The catch-up and the failover are better, although the new build had the worse machines. On the noisy fourth set, the burst has not been measured without the relays.
+
+| 300,000/s with seven swaps, ms | p50: half of the hosts | 90% | The last | p99: half | 90% | The last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Queueing | 3.5 | 3.7 | 4.0 | 14 | 15 | 26 |
+| Multicast | 6.4 | 8.2 | 9.7 | 22 | 34 | 61 |
+| Ordering | 7.2 | 9.2 | 11.0 | 32 | 38 | 41 |
+| Vote | 8.3 | 8.7 | 9.1 | 24 | 31 | 47 |
+| Sync, of which the disk took 1.3 | 4.6 | 6.8 | 7.0 | 22 | 24 | 26 |
+| Delivery | 0.7 | 1.1 | 1.6 | 4 | 9 | 20 |
+| All | 33 | 35 | 42 | 81 | 90 | 157 |
+
+In its control run, the median machine computed on 2.8 cores (protocol 0.88 with its polling, callbacks 0.63, codec 0.21, senders 0.21, compilers 0.14), sent 49 MB/s in 3,900 packets/s, lost 0.4, and was idle on 4.7.
+The swaps changed the worst member's p99 in their windows by +60, −92, −18, −62, −19, −20 and +20 ms. The control's own windows had 73 to 194 ms.
+
 ## What stands in the way
 
 | Obstacle | Measurement |
 | --- | --- |
-| A host that falls behind needs more CPU time than one that keeps up, although it has less | Machine 0 of the last steady run lost 43%, and its threads waited for a CPU on over 8 cores' worth, 2.3 of them compilers. Hosts 7 and 9 stayed over 10 s behind, where the bare program's worst node had under 4 s |
-| Archives serve laggards on the links that relay the live stream | In the second market open, five or six archives sent 100 to 210 MB/s, against 50 to 100 on the median node. The group's blocks fell from 86 to 50 to 67 MB/s when that began |
-| The path has about twice the limit's median | 43 against 21 ms on the quiet set. Queueing and ordering, 15 ms, are mostly batching on machines that are 61% idle |
-| Swaps wait for laggards in a burst | They took 2 to 14 s in the market open, and 0.7 to 1.7 s at a steady rate |
+| The path has 1.3 to 1.7 times the limit's median | 33 against 19 to 25 ms. A slot costs the leader 2.75 ms, of which the frames are a small part ([relays](relays.md)), so the batch interval is 5.5 ms, and three stages wait for it |
+| On noisy machines, the burst waits for the window | 80% on the fourth set, with 3.3 idle cores and 65 MB/s on the median machine |
+| The first jar may still cost a swap's window | +60 ms here, and the largest of the seven on four hosts too |
+| A host that loses a third of its time falls seconds behind | 2.7 s in the last market open. It now catches up |

@@ -30,6 +30,18 @@ The size follows from all undrained members, and not from the healthy ones. Othe
 
 No quorum changed, so the models did not. The warnings call the restart's own margins, which moved to `Quorums`.
 
+## On real processes
+
+Single runs of `scenarios/three_zones.json`, on 16 cores of a busy machine that also forwards the packets. Every invariant held.
+
+| Stall, ms | Each zone is cut off | Its six members rejoin |
+| --- | --- | --- |
+| fc000a3c | 309, 304, 134 | 240, 213, 146 |
+| c4317b00, with the faster failover | 241, 335, 275 | 422, 478, 417 |
+
+The goal of 250 ms is missed whenever the zone has the leader, which it had three times in the second run. The next leader is known after 160 to 200 ms. We have not traced the rest,
+nor why the rejoins differ; the machine's load was not the same.
+
 ## Wrong guesses
 
 - We wrote that three zones of two hosts need a force. The test of that row failed: 2 silent members plus the largest answering host are 3 of 6, which is no majority.
