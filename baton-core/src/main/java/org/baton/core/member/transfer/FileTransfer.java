@@ -89,7 +89,10 @@ public final class FileTransfer<F> {
     this.expiryTimer = new Timer(context, this::expireIdleExports);
   }
 
-  /** Replaces the background executor for reading each of this member's files. An empty result of {@code selector} refuses the download. */
+  /**
+   * Replaces the background executor for reading each of this member's files. An empty result of
+   * {@code selector} refuses the download.
+   */
   public void setExportExecutors(Function<F, Optional<Executor>> selector) {
     exportExecutors = selector;
   }

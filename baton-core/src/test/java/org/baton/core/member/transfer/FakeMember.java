@@ -142,7 +142,9 @@ final class FakeMember implements Platform {
 
   @Override
   public Executor getBackgroundExecutor() {
-    return task -> schedule(backgroundDelayNanos + network.random.nextLong(FakeNetwork.DELAY_NANOS / 10), task);
+    return task ->
+        schedule(
+            backgroundDelayNanos + network.random.nextLong(FakeNetwork.DELAY_NANOS / 10), task);
   }
 
   @Override

@@ -53,7 +53,8 @@ final class FileTransferTest {
     var export = new MonitoredExport(output -> output.write(FILE_BYTES), hasProgress);
     var source = new FakeMember(network);
     installTransfer(source, export)
-        .setExportExecutors(_ -> Optional.of(task -> source.schedule(EXPORT_DURATION.toNanos(), task)));
+        .setExportExecutors(
+            _ -> Optional.of(task -> source.schedule(EXPORT_DURATION.toNanos(), task)));
     var receiver = new FakeMember(network);
     FileTransfer<FileId> transfer = installTransfer(receiver, export);
     receiver.schedule(
