@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The fixture is the output directory of a run of version 0.1.0, with that version's report. */
 class ReleaseRunTest {
@@ -29,6 +30,8 @@ class ReleaseRunTest {
 
     JsonNode expected = RunDirectory.JSON.readTree(FIXTURE.resolve("report.json"));
     JsonNode actual = RunDirectory.JSON.readTree(directory.resolve("report.json"));
+    // The release did not report this field.
+    actual.get("swaps").forEach(swap -> ((ObjectNode) swap).remove("first_outcome_s"));
     for (String pointer :
         List.of("/limits", "/metrics", "/swaps", "/faults", "/invariants/total_order")) {
       assertThat(actual.requiredAt(pointer)).isEqualTo(expected.requiredAt(pointer));
