@@ -1,7 +1,7 @@
 # An independent check of level 2
 
 Model-labelled: a model that wrote none of the code tested the features of level 2 together, on real processes, with clients written from the manual.
-**No run lost, repeated or reordered a message, gave a wrong answer, or stalled for good.** It found one bug, an error that never arrived, which is fixed.
+**No run lost, repeated or reordered a message, gave a wrong answer, or stalled for good.** It found one bug, an error that never arrived, which is fixed, and one eviction that the manual had ruled out.
 
 ## Method
 
@@ -47,6 +47,7 @@ The last three rows, and the comparison with the true clock, had no mutation; th
 | 49967e2b | 160 s of overlapping faults, more than one a second, with swaps | 727,145 | 9.7 million | 306 | 48,228 | 17 |
 | 8ee64845 | The upgrade again, with overlapping faults and a shutdown in the mixed group; kills during a checkpoint's replay | 455,200 | 4.9 million | 174 | 43,060 | 14 |
 | 30631736 | Three zones and a wrong clock; overlapping faults; an overload; a zone cut off; a kill of all; a shutdown; a force that abandoned 21,304 messages | 569,099 | 7.8 million | 364 | 53,837 | 32 |
+| a786ad7e | Overlapping faults; extreme detectors; a starved host and a killed archive; a kill of all | 611,366 | 7.5 million | 312 | 60,421 | 13 |
 
 The second run reported a stall at its end, because the Python client still counted refused sends as pending. An earlier attempt at that run, not listed, waited for named sends at level 1. Both were mistakes of the harness.
 
@@ -57,7 +58,7 @@ in 179,642 accepted messages, 5 restarts and 20 swaps. The slowest removal took 
 | --- | --- |
 | Bad input gets a clear error | 107 cases at b7398aeb, some of them controls: 59 in Java, 34 through Python or raw frames, and 14 commands. They cover future, foreign and malformed positions, wrong credentials, fenced and invalid names, and a read-only credential that sends, joins or operates. Each refusal named its cause, except that a `SEND` on a subscription's socket was not seen to get an answer |
 | A slow module is refused | One that held messages for 150 ms was aborted, and passed with a declared latency. When it became slow 8 s after its start, it was rolled back, although the leader was killed in its probation |
-| The detector decides within bounds | With `eviction_ms=3500`, a pause of 3 s evicted nobody. With `timeout_ms=20`, five pauses of 1 s evicted nobody. With `timeout_ms=600000`, a silent leader and a silent follower were each removed after 4.2 s |
+| The detector decides within bounds | At 49967e2b, with `eviction_ms=3500`, a pause of 3 s evicted nobody; see the findings for a786ad7e. At both commits, with `timeout_ms=20`, five pauses of 1 s evicted nobody. With `timeout_ms=600000`, a silent leader and a silent follower were removed after 3.3 to 4.6 s |
 | New features at level 1 | Barriers work. Names, subscribers and a shadow give an error that names `baton upgrade finalize`. A checkpoint from before a restart at level 1 gives a snapshot |
 
 ## Findings
@@ -65,13 +66,15 @@ in 179,642 accepted messages, 5 restarts and 20 swaps. The slowest removal took 
 | Finding | Outcome |
 | --- | --- |
 | While archives of both releases ran, `Baton.subscribe` and Python's `Subscriber` waited with only a warning in the log. Old members answered `REFUSED` and new ones `UNSUPPORTED`, so the answers never agreed | Fixed in 812b3bdb, and checked again through Java, Python and `tail` |
+| At a786ad7e, with `eviction_ms=3500`, a leader that paused for 3 s was evicted after 2.8 s | That fits 5a9abd65, which lowers the timeout to 2.5 s after a late failover, to keep the removal within 5 s. The manual of the detectors promised otherwise, and now states the exception |
 | After a force that abandons only ticks, a running subscriber gets `HISTORY_ABANDONED` for a position that the group has kept | Correct, because it has received those ticks. The manual now says so |
 | A host whose link is slower than the live traffic gives its application nothing once it skips, and is evicted | As documented: catching up needs room for a second copy |
 
-Overlapping faults stopped delivery for up to 3.7 s. In the three longest such intervals of one run, and the longest of another, several hosts were paused, starved, killed or cut off at once. The others were not examined.
+Overlapping faults stopped delivery for up to 4.3 s. In the three longest such intervals of one run, and the longest of another, several hosts were paused, starved, killed or cut off at once. The others were not examined.
 
 ## Not covered
 
+- Commits after a786ad7e.
 - The full load, more than 11 members, a large state, and the limits on latency and on a zone's stall.
 - Power loss with unsynced writes and damaged disks, with the new features.
 - Faults in a memory-only group, a clock that is slow or steps, and the retirement of a name under faults.
