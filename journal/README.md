@@ -45,6 +45,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [The cost of measuring](decisions/harness-cost.md)
 - [History checking](decisions/history-checking.md)
 - [Huge pages](decisions/huge-pages.md)
+- [An independent check of level 2](decisions/independent-check-of-level-2.md)
 - [An independent check of the short path](decisions/independent-check-of-the-short-path.md)
 - [Joining and founding](decisions/joining.md)
 - [Slow nodes become leaves](decisions/leaves.md)
@@ -83,6 +84,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [One measure of slowness](decisions/response-times.md)
 - [Views on disk, and the restart](decisions/restart-from-disk.md)
 - [A restart needs no jar (H64, H69, H75, H77)](decisions/restart-without-jars.md)
+- [Review of level 2](decisions/review-of-level-2.md)
 - [A review of the short path](decisions/review-of-the-short-path.md)
 - [The scenario runner](decisions/scenario-runner.md)
 - [A view of one restarts only by force, unless it is sealed](decisions/sealed-view.md)
@@ -205,6 +207,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [H32: a module that forwards a block to its own member hung the protocol threads](bugs/flow/H32-self-addressed-forward.md)
 - [H39: throughput collapses under steal time](bugs/flow/H39-collapse-under-steal.md)
 - [Slow callbacks that sent built an unbounded backlog](bugs/flow/H61-slow-callbacks-that-send.md)
+- [H83: deliveries stop on a dense machine once most members read the history](bugs/flow/H83-history-readers-stall-a-dense-machine.md)
 - [Overloads that miss speed targets](bugs/flow/O10-overload-misses.md)
 - [Several slow members of one host never caught up](bugs/flow/O10-slow-members-of-one-host.md)
 - [A slow member was evicted by another host's limit](bugs/flow/O2-foreign-limit.md)
