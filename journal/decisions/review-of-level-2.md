@@ -102,3 +102,6 @@ again with payloads of 50,000 instead of 10,000 bytes.
 ## Superseded code
 
 A scan for identifiers without a use found only `HistoryClient.removeSources`, which was deleted.
+
+After this review, later changes shifted the timing again. `burstBesideASlowHostKeepsItsGoodput` fails once more, and has its expected failure of level 1 back.
+The variant that needs a third of nine seeds passes instead, and is an ordinary test. O46 is open either way.

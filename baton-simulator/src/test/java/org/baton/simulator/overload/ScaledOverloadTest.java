@@ -51,6 +51,9 @@ final class ScaledOverloadTest {
 
   @Test
   @Tag("search")
+  @KnownIssue(
+      value = LOW_GOODPUT,
+      failure = "Expecting .* but found these extra elements:\\s+\\[\"goodput\"\\]")
   void burstBesideASlowHostKeepsItsGoodput() {
     assertThat(listViolations(6, BURST, SLOW_HOST))
         .extracting(Violation::check)
@@ -79,9 +82,6 @@ final class ScaledOverloadTest {
   /** The goodput varies by 5 points with a seed's timing. */
   @Test
   @Tag("search")
-  @KnownIssue(
-      value = LOW_GOODPUT,
-      failure = "Expecting size of: .* to be less than or equal to 6 but was [7-9]")
   void burstBesideASlowHostKeepsItsGoodputWithAThirdOfTheSeeds() {
     assertThat(listSlowHostViolations())
         .filteredOn(it -> it.check().equals("goodput"))
