@@ -96,7 +96,29 @@ Every invariant held, and no send was refused. Each window lasts 5 s beyond its 
 
 The goal was 50 ms, and the limit 250. The last row misses both. It came 4 s after that swap had completed, as the load ended: a delegate had a full collection of 100 ms for
 `Metadata GC Threshold`, and its successor one of 70 ms just after the takeover. We did not find out why that cost a second. A run with 10 members went through the same steps, but was stopped before its check.
-The file's own size, 20 members, was not run.
+
+### From level 1 to level 2, at full size
+
+Three runs of `bin/baton scenario run scenarios/rolling_upgrade.json --old-build DIRECTORY`, from commit 22902924 to c4317b00, on an otherwise idle virtual machine with 32 AMD EPYC cores.
+Every invariant held, both swaps completed, and no running member was evicted.
+
+| Stall, ms | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Three hosts go to the new build | 35 | **268** | 39 |
+| A swap while mixed | 10 | 23 | 19 |
+| The leader is killed while mixed | 145 | 139 | 139 |
+| One host goes back | 36 | 44 | 39 |
+| The remaining hosts go to the new build | 64 | 83 | 80 |
+| Finalize | 23 | 29 | 20 |
+| A swap at level 2 | 25 | 32 | 20 |
+| The run's p50 and p99 | 5.4, 17.8 | 5.7, 14.0 | 4.3, 10.9 |
+| Refused sends, of 29 million | 47 | 91 | 40 |
+| Steal time in the worst second, % | 0.2 | 3.7 | 0.1 |
+| Exit code | 0 | 3 | 0 |
+
+Run 2 misses the limit of 250 ms, 0.9 s into the first host's upgrade. Its logs were not kept, so the cause is unknown. The leader's crash and the last upgrades miss the goal of 50 ms in every run.
+`max_refused_fraction` was 0 in each run. That limit excludes the first 10 s and the members that an event affects, so the refusals were among those; we did not record their reasons.
+The stall of a second after the last swap did not recur.
 
 ## Drain and the archive's size
 

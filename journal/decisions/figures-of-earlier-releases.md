@@ -3,6 +3,22 @@
 These figures were in [Performance](../../docs/performance.md) until 0.4.0. That page keeps the old ones that nothing has replaced:
 1,000 machines, the other systems, and memory over many swaps.
 
+## A development build of 0.4.0: faults
+
+Two runs of `scenarios/host_faults.json` on 32 cores: 40 members on five hosts at 300,000 FIX messages/s, with 16 MiB of application state. The p99 without faults was 11 and 19 ms, and the second run had more steal time.
+A [stall](../../docs/scenarios.md#limits) is what the fault adds to the highest latency of the unaffected members. The release's figures are from other runs.
+
+| Event | Stall, ms | 0.3.0 | Goal |
+| --- | --- | --- | --- |
+| A delegate is paused for 1 s | 208, 302 | 450 to 510 | 150 |
+| The leader is paused for 1 s | 182, 182 | 330 to 390 | 150 |
+| An archive member is paused for 1 s | 25, 40 | | 150 |
+| A delegate is killed | 70, 52 | 110 to 310 | 50 |
+| The leader is killed | 62, 72 | 210 to 450 | 75 |
+| The leader leaves | 37, 55 | 130 to 220 | 25 |
+| The leader's host is killed in a swap | 66, 88 | 150 to 170 | 100 |
+| Ten members rejoin | 67, 122 | 200 to 450 | 50 |
+
 ## Development builds of 0.4.0, before the short path
 
 Single runs on 32 cores, with TLS, the archive and FIX payloads.
