@@ -208,6 +208,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [H39: throughput collapses under steal time](bugs/flow/H39-collapse-under-steal.md)
 - [Slow callbacks that sent built an unbounded backlog](bugs/flow/H61-slow-callbacks-that-send.md)
 - [H83: deliveries stop on a dense machine once most members read the history](bugs/flow/H83-history-readers-stall-a-dense-machine.md)
+- [H84: overload seed 120 does not recover (open)](bugs/flow/H84-overload-seed-120.md)
 - [Overloads that miss speed targets](bugs/flow/O10-overload-misses.md)
 - [Several slow members of one host never caught up](bugs/flow/O10-slow-members-of-one-host.md)
 - [A slow member was evicted by another host's limit](bugs/flow/O2-foreign-limit.md)

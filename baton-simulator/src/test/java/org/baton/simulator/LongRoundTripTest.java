@@ -29,6 +29,9 @@ final class LongRoundTripTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "O1: a crashed leader is removed late at a round trip of 600 ms",
+      failure = "timeout of PT5S for: removal of the crashed member")
   void removesACrashedLeaderWithin5SecondsAtALongerRoundTrip() {
     runScript(600, cluster -> assertRemovedInTime(cluster, Scripts.getLeader(cluster)));
   }

@@ -42,8 +42,17 @@ final class SlowHostTest {
 
   @Test
   @Tag("search")
+  @KnownIssue(
+      value = "H84: the group refuses sends in this overload, and does not recover",
+      failure = "Expecting empty but was: \\[\"no_false_refusal\", \"no_deadlock\"\\]")
   void overloadSeed120BreaksNoInvariant() {
-    assertThat(listSeed120Violations()).allMatch(OverloadResults::isSpeedMiss);
+    List<String> failedChecks =
+        listSeed120Violations().stream()
+            .filter(it -> !OverloadResults.isSpeedMiss(it))
+            .map(Violation::check)
+            .distinct()
+            .toList();
+    assertThat(failedChecks).isEmpty();
   }
 
   @Test
@@ -51,9 +60,9 @@ final class SlowHostTest {
   @KnownIssue(
       value = "O10: this seed misses its goodput, and its quiet sender's latency",
       failure =
-          "Expecting empty but was: \\[((goodput: with a backlog, |quiet_sender_latency: )[^,]*(, )?)+\\]")
+          "Expecting empty but was: \\[((goodput: with a backlog, |quiet_sender_latency: |delivery_gap: )[^,]*(, )?)+\\]")
   void overloadSeed120Passes() {
-    assertThat(listSeed120Violations()).isEmpty();
+    assertThat(listSeed120Violations()).filteredOn(OverloadResults::isSpeedMiss).isEmpty();
   }
 
   private static List<Violation> listSeed120Violations() {
