@@ -86,6 +86,15 @@ Each of 17 planted bugs (the `BUG_` switches) must violate a named property, or 
   - An interrupted restart must keep every unsettled view in its record (`BUG_FORGET_UNSETTLED_VIEWS`).
   - Archives compare by generation, and then by length (`BUG_CHOOSE_ARCHIVE_BY_LENGTH`).
 
+## Hosts with several disks
+
+The [rule for a view on one host](../bugs/restart/L14-old-copy-of-a-host.md) entered the code without a model, as the host margin and the seeds had before. A model-run review found that gap.
+`restart.pml` has four disks, and the margin first matters with six: five voters, of which two share a host, and a later view with a majority among the silent ones.
+So `hosts.pml` is a model of its own, with one view change and no messages. The restart is a predicate over every set of answers, and adds no states: the largest search has 19,889.
+
+It found no bug. It reproduces the documented limit of a host that has a majority, and shows that one restored directory, or seeds among the later members, avoid it.
+Each of the three rules is necessary, and so is the record of the member that confirms a view on one host.
+
 ## What the models do not cover
 
 - They are written by hand. Nothing checks that the Java code refines them; the simulator tests the code.
@@ -97,6 +106,6 @@ Each of 17 planted bugs (the `BUG_` switches) must violate a named property, or 
 - A member executes a slot as soon as it can, so a delay before execution appears only as a later
   decision. Each election has its own round number by construction.
 - In the restart: torn writes and corrupt segments, several identities in one directory, view changes
-  within a generation that is not yet settled, hosts with several disks, seeds, and a forced restart
+  within a generation that is not yet settled, messages on a host with several disks, and a forced restart
   that takes effect.
 - Speculative start of the next epoch, which Baton does not need: a swap continues on the same log.

@@ -2,10 +2,12 @@ package org.baton.simulator.disk;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,8 @@ import org.baton.api.MemberConfig;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.storage.segment.HistoryFile;
+import org.baton.simulator.platform.EventQueue;
+import org.baton.simulator.platform.Trace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -111,6 +115,26 @@ class HistoryRetentionTest {
 
     trimHistory(disk, 1_000_040);
     assertThat(listHistory(disk)).isEmpty();
+  }
+
+  @Test
+  void eachDeletionIsLoggedWithItsCause() throws IOException {
+    config.historyAge(Duration.ofSeconds(100));
+    SimulatedDisk disk = new SimulatedDisk();
+    addSegment(disk, 0, 0);
+    addSegment(disk, 1, 0);
+    List<HistoryFile> files = listHistory(disk);
+    List<String> lines = new ArrayList<>();
+
+    new Trace(new EventQueue(), lines::add)
+        .captureLogs(() -> assertThatNoException().isThrownBy(() -> trimHistory(disk, 100)));
+
+    assertThat(listHistory(disk)).isEmpty();
+    assertThat(files)
+        .hasSize(2)
+        .extracting(it -> "deleted " + it.getName() + ", because its age of 100 s")
+        .allSatisfy(
+            text -> assertThat(lines).anyMatch(it -> it.contains(" INFO ") && it.contains(text)));
   }
 
   @Test
