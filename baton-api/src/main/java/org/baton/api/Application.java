@@ -94,8 +94,8 @@ public interface Application {
 
   /**
    * Tells whether {@code baton send} may multicast as this member. Such a message takes one of the
-   * member's sequence numbers, and reaches every application. Called once, before the member
-   * starts.
+   * member's sequence numbers, and reaches every application. {@code baton names retire} takes two,
+   * and also needs this permission. Called once, before the member starts.
    */
   default boolean permitsOperatorSends() {
     return false;

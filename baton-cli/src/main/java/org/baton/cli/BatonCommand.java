@@ -22,6 +22,7 @@ import org.baton.cli.operator.EvictCommand;
 import org.baton.cli.operator.HistoryCommand;
 import org.baton.cli.operator.LatencyCommand;
 import org.baton.cli.operator.MemberCommand;
+import org.baton.cli.operator.NamesCommand;
 import org.baton.cli.operator.RollbackCommand;
 import org.baton.cli.operator.SendCommand;
 import org.baton.cli.operator.ShutdownCommand;
@@ -70,6 +71,7 @@ public final class BatonCommand {
           LatencyCommand.class,
           StackCommand.class,
           SendCommand.class,
+          NamesCommand.class,
           TailCommand.class,
           EvictCommand.class,
           ShutdownCommand.class,

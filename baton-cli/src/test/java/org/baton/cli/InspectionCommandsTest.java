@@ -11,6 +11,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Member;
+import org.baton.api.NamedSendResult;
+import org.baton.api.NamedSender;
+import org.baton.api.Refusal;
 import org.baton.api.Termination;
 import org.baton.core.platform.Release;
 import org.junit.jupiter.api.Test;
@@ -104,6 +107,35 @@ class InspectionCommandsTest extends AdminTestBase {
 
     assertThat(run("send", "text").assertExitCode(1).output()).startsWith("refused: b#");
     assertThat(members.getFirst().offer(ByteBuffer.allocate(0))).isEqualTo(1);
+  }
+
+  @Test
+  void namesAreListedAndRetired() throws Exception {
+    NamedSender owner = members.getLast().openSender("gateway-7").get();
+    owner.send(41, ByteBuffer.allocate(1)).get();
+    members.getFirst().openSender("gateway-8").get();
+
+    assertThat(run("names", "list").assertExitCode(0).output()).containsPattern("gateway-7 +41\n");
+    assertThat(run("names", "retire", "gateway-9").assertExitCode(1).errors())
+        .contains("no sender name 'gateway-9'");
+    assertThat(run("names", "retire", "gateway-7").assertExitCode(0).output())
+        .contains("gateway-7 is retired after number 41");
+
+    assertThat(run("names", "list", "--json").assertExitCode(0).parseJson().propertyNames())
+        .containsExactly("gateway-8");
+    assertThat(owner.send(42, ByteBuffer.allocate(1)).get())
+        .isEqualTo(new NamedSendResult.Refused(42, Refusal.FENCED));
+  }
+
+  @Test
+  void retirementNeedsThePermissionOfTheApplication() throws Exception {
+    Collections.swap(members, 0, 1);
+    NamedSender owner = members.getFirst().openSender("gateway-7").get();
+
+    assertThat(run("names", "retire", "gateway-7").assertExitCode(1).errors())
+        .contains("its application is its only sender");
+    assertThat(owner.send(1, ByteBuffer.allocate(1)).get())
+        .isInstanceOf(NamedSendResult.Accepted.class);
   }
 
   @Test

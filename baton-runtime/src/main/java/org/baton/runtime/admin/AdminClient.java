@@ -319,9 +319,28 @@ public final class AdminClient {
    */
   public SendResult sendMessage(Peer sender, byte[] payload)
       throws UnavailableException, IOException {
-    try (AdminConnection connection = connectToMember(sender)) {
-      new AdminMessage.Send(payload).sendTo(connection);
-      return awaitReply(connection, AdminMessage.Sent.class, SEND_TIMEOUT).result();
+    return askMember(sender, new AdminMessage.Send(payload), AdminMessage.Sent.class).result();
+  }
+
+  /** Calls {@link org.baton.api.Member#getSenderNames} on {@code member}. */
+  public Map<String, Long> getSenderNames(Peer member) throws UnavailableException, IOException {
+    return askMember(member, new AdminMessage.ListNames(), AdminMessage.Names.class).lastNumbers();
+  }
+
+  /**
+   * Opens {@code name} on {@code member}, retires it, and returns its last number. It fails like
+   * {@link #sendMessage}, and is never retried, because that could fence a later owner.
+   */
+  public long retireName(Peer member, String name) throws UnavailableException, IOException {
+    return askMember(member, new AdminMessage.RetireName(name), AdminMessage.NameRetired.class)
+        .lastNumber();
+  }
+
+  private <T> T askMember(Peer member, AdminMessage request, Class<T> replyType)
+      throws UnavailableException, IOException {
+    try (AdminConnection connection = connectToMember(member)) {
+      request.sendTo(connection);
+      return awaitReply(connection, replyType, SEND_TIMEOUT);
     }
   }
 

@@ -3,6 +3,7 @@ package org.baton.runtime.admin;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
@@ -109,6 +110,20 @@ sealed interface AdminMessage {
   record ChangeSetting(Setting setting) implements AdminMessage {}
 
   record SettingChanged() implements AdminMessage {}
+
+  /** Answered by {@link Names}. */
+  @Since(2)
+  record ListNames() implements AdminMessage {}
+
+  @Since(2)
+  record Names(Map<String, Long> lastNumbers) implements AdminMessage {}
+
+  /** Answered by periodic {@link Heartbeat}, and by {@link NameRetired} once that is durable. */
+  @Since(2)
+  record RetireName(String name) implements AdminMessage {}
+
+  @Since(2)
+  record NameRetired(long lastNumber) implements AdminMessage {}
 
   record Stopped(long lastIndex) implements AdminMessage {}
 

@@ -45,6 +45,11 @@ public final class AdminServer implements Consumer<AdminConnection> {
   private static final AdminMessage NO_MAJORITY =
       new AdminMessage.Failure("the member cannot reach a majority");
 
+  private static final AdminMessage NO_OPERATOR_SENDS =
+      new AdminMessage.Refused(
+          "its application is its only sender; use a 'baton member' without a local socket,"
+              + " or override Application.permitsOperatorSends");
+
   private final ManagedMember member;
 
   public AdminServer(ManagedMember member) {
@@ -79,6 +84,8 @@ public final class AdminServer implements Consumer<AdminConnection> {
                 : NO_MAJORITY;
         case AdminMessage.ForceRestart(long index) -> forceRestart(index, connection);
         case AdminMessage.Send(byte[] payload) -> sendMessage(payload, connection);
+        case AdminMessage.ListNames() -> new AdminMessage.Names(member.getSenderNames());
+        case AdminMessage.RetireName(String name) -> retireName(name, connection);
         case AdminMessage.Tail() -> streamMessages(connection);
         case AdminMessage.Evict request -> requestEviction(request, connection);
         case AdminMessage.RaiseLevel(int level) ->
@@ -151,11 +158,27 @@ public final class AdminServer implements Consumer<AdminConnection> {
   private AdminMessage sendMessage(byte[] payload, AdminConnection connection)
       throws IOException, InterruptedException {
     if (!member.permitsOperatorSends()) {
-      return new AdminMessage.Refused(
-          "its application is its only sender; use a 'baton member' without a local socket,"
-              + " or override Application.permitsOperatorSends");
+      return NO_OPERATOR_SENDS;
     }
     return awaitReply(member.multicast(payload), AdminMessage.Sent::new, connection);
+  }
+
+  /** The opening and the retirement each take a sequence number of the member, like a send. */
+  private AdminMessage retireName(String name, AdminConnection connection)
+      throws IOException, InterruptedException {
+    if (!member.permitsOperatorSends()) {
+      return NO_OPERATOR_SENDS;
+    }
+    if (!member.getSenderNames().containsKey(name)) {
+      return new AdminMessage.Refused("the group has no sender name '" + name + "'");
+    }
+    LOGGER.warn("The sender name {} is retired by {}", name, getOperator(connection));
+    return awaitReply(
+        member
+            .openSender(name)
+            .thenCompose(sender -> sender.retire().thenApply(_ -> sender.getAcceptedNumber())),
+        AdminMessage.NameRetired::new,
+        connection);
   }
 
   /** The interval and the tap's capacity bound the bytes per second that the member copies. */
