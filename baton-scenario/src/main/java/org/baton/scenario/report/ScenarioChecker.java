@@ -40,6 +40,7 @@ public final class ScenarioChecker {
           RunDirectory.JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(report));
       Files.writeString(directory.resolve("report.html"), HtmlReport.render(report, run, control));
       printSummary(report, out);
+      RefusalSummary.describeRefusals(run.getTimeline()).forEach(out::println);
       report.budget().describeBusiestMachine().ifPresent(out::println);
       out.println(report.describeVerdict() + " Report: " + directory.resolve("report.html"));
       report.budget().describeStages().ifPresent(out::println);
@@ -122,6 +123,7 @@ public final class ScenarioChecker {
                 "delivered_messages_per_s",
                 "mean_payload_bytes",
                 "compression_ratio",
+                "messages_refused",
                 "p50_latency_ms",
                 "p99_latency_ms",
                 "p99_time_to_accepted_ms",

@@ -22,6 +22,11 @@ final class UpgradeDriver {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration DEFAULT_HOST_INTERVAL = Duration.ofSeconds(1);
 
+  /**
+   * Lets the sender threads offer what was due. A member of feature level 1 cannot confirm that.
+   */
+  private static final Duration SENDER_STOP_DELAY = Duration.ofMillis(100);
+
   private final int membersPerHost;
   private final Group group;
   private final FaultInjector injector;
@@ -66,6 +71,8 @@ final class UpgradeDriver {
     List<Integer> indexes = processes.stream().map(MemberProcess::getIndex).sorted().toList();
     String names = LiveDisplay.formatMembers(indexes);
     display.printEvent("take %s to the %s build", names, LiveDisplay.formatName(build));
+    processes.forEach(process -> process.sendCommand(new Command.StopLoad(System.nanoTime())));
+    Thread.sleep(SENDER_STOP_DELAY);
     for (MemberProcess process : processes) {
       occurrence.logFault(Fault.Kind.LEAVE, process.getIndex(), "");
       process.sendCommand(new Command.Leave());

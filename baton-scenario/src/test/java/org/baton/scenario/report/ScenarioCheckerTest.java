@@ -198,6 +198,23 @@ class ScenarioCheckerTest extends ScriptedRunTestBase {
   }
 
   @Test
+  void summaryNamesTheRefusalsThatNoLimitCounts() throws IOException {
+    pauseMember();
+    group.get(3).refusal = Refusal.NO_MAJORITY;
+    group.send(group.get(3), 0);
+    group.advance(250);
+    group.send(group.get(3), 0);
+    group.get(3).refusal = null;
+    group.runTraffic(7000, 2);
+    checkStall("'max_refused_fraction': 0");
+
+    assertLimit("max_refused_fraction", true, 0);
+    assertThat(output.toString())
+        .containsPattern("member 3\\S* refused 2 sends with NO_MAJORITY from 1\\d.\\d+ s to ")
+        .contains("messages_refused 2;");
+  }
+
+  @Test
   void stallIsNotMeasuredIfAMessageIsNeverDelivered() throws IOException {
     pauseMember();
     group.runTraffic(1000, 2);
