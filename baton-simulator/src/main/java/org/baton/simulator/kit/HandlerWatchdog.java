@@ -2,11 +2,16 @@ package org.baton.simulator.kit;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.baton.core.stack.HandlerGuard;
 import org.baton.simulator.cluster.Cluster;
@@ -20,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Runs a simulation of code that may never return from a handler. It abandons a stuck handler as a
  * real member's watchdog does. If an interrupt then unwinds the handler, the run continues, with
  * that member stalled for a fixed virtual time; otherwise the run's thread is left behind.
+ *
+ * <p>Time in which a handler waits for a core is hardly charged to it, so that a busy machine
+ * reaches the same verdict as an idle one.
  */
 public final class HandlerWatchdog {
   /** The check that a handler fails if it cannot be unwound. */
@@ -27,18 +35,24 @@ public final class HandlerWatchdog {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
-  /** A module has nothing to wait for, so a parked handler is abandoned much sooner. */
-  private static final int MAX_PARKED_POLLS = 10;
+  /** A module has nothing to wait for, so a sleeping handler is abandoned much sooner. */
+  private static final int MAX_SLEEPING_POLLS = 10;
 
-  private static final int MAX_RUNNING_POLLS = 500;
-  private static final int MAX_UNWIND_POLLS = 100;
+  /** The time until a handler is abandoned, and again until it must have unwound. */
+  private static final long MAX_CHARGED_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A deadlock of class initializers looks like a wait for a core, and must also end. */
+  private static final long MIN_NANOS_PER_POLL = POLL_INTERVAL.toNanos() / 20;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final Simulation simulation;
   private final Thread thread;
   private HandlerGuard.@Nullable Execution watched;
-  private int pollCount;
-  private int parkedPollCount;
-  private int unwindPollCount;
+  private boolean isAbandoned;
+  private long previousCpuNanos;
+  private long chargedNanos;
+  private int sleepingPollCount;
 
   private HandlerWatchdog(Simulation simulation, Thread thread) {
     this.simulation = simulation;
@@ -70,24 +84,43 @@ public final class HandlerWatchdog {
     HandlerGuard.Execution current = simulation.getCurrentExecution();
     if (current == null || !current.equals(watched)) {
       watched = current;
-      pollCount = 0;
-      parkedPollCount = 0;
-      unwindPollCount = 0;
+      isAbandoned = false;
+      previousCpuNanos = THREADS.getThreadCpuTime(thread.threadId());
+      chargedNanos = 0;
+      sleepingPollCount = 0;
       return false;
     }
-    if (unwindPollCount > 0) {
-      return ++unwindPollCount > MAX_UNWIND_POLLS;
+    chargedNanos += measurePollNanos();
+    if (isAbandoned) {
+      return chargedNanos >= MAX_CHARGED_NANOS;
     }
-    Thread.State state = thread.getState();
-    boolean isParked = state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
-    parkedPollCount = isParked ? parkedPollCount + 1 : 0;
-    pollCount++;
-    if ((parkedPollCount >= MAX_PARKED_POLLS || pollCount >= MAX_RUNNING_POLLS)
+    sleepingPollCount = isSleeping() ? sleepingPollCount + 1 : 0;
+    if ((sleepingPollCount >= MAX_SLEEPING_POLLS || chargedNanos >= MAX_CHARGED_NANOS)
         && current.tryAbandon()) {
-      unwindPollCount = 1;
+      isAbandoned = true;
+      chargedNanos = 0;
       thread.interrupt();
     }
     return false;
+  }
+
+  /** Returns the whole interval if the thread is blocked or in native code, or else its CPU time. */
+  private long measurePollNanos() {
+    long cpuNanos = THREADS.getThreadCpuTime(thread.threadId());
+    long usedNanos = cpuNanos - previousCpuNanos;
+    previousCpuNanos = cpuNanos;
+    ThreadInfo info = THREADS.getThreadInfo(thread.threadId());
+    return info == null || info.getThreadState() != Thread.State.RUNNABLE || info.isInNative()
+        ? POLL_INTERVAL.toNanos()
+        : Math.max(usedNanos, MIN_NANOS_PER_POLL);
+  }
+
+  /** A wait for a lock is no sleep: the owner, such as a logger's thread, may lack a core. */
+  private boolean isSleeping() {
+    Object blocker = LockSupport.getBlocker(thread);
+    Thread.State state = thread.getState();
+    return (state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING)
+        && (blocker == null || !Lock.class.isAssignableFrom(blocker.getClass().getNestHost()));
   }
 
   private String describeHandler() {

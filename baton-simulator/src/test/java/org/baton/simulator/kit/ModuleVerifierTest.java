@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
@@ -119,6 +121,33 @@ final class ModuleVerifierTest {
             });
     assertThat(findBrokenContract(factory, Map.of())).isEqualTo(HandlerWatchdog.CHECK);
     endOfTest.complete(null);
+  }
+
+  /** A class loader or a logger takes such locks, and their owner may have to wait for a core. */
+  @Test
+  void passesAHandlerThatWaitsForALockOfAnotherThread() throws Exception {
+    ReentrantLock lock = new ReentrantLock();
+    ModuleFactory factory =
+        createFactory(
+            () -> {
+              lock.lock();
+              lock.unlock();
+              return Map.of();
+            });
+    FutureTask<Outcome> verification =
+        new FutureTask<>(() -> new ModuleVerifier(factory, Map.of()).verify(SEED, null));
+    lock.lock();
+    try {
+      Thread.ofPlatform().start(verification);
+      while (!lock.hasQueuedThreads() && !verification.isDone()) {
+        Thread.sleep(10);
+      }
+      assertThat(lock.hasQueuedThreads()).isTrue();
+      Thread.sleep(500);
+    } finally {
+      lock.unlock();
+    }
+    assertThat(verification.get().violations()).isEmpty();
   }
 
   /** The stack cannot notice a silent detector, so only the kit's own check can. */
