@@ -47,6 +47,10 @@
     <surefire.module.options/>
     <real.time.fork.count>1</real.time.fork.count>
     <surefire.fork.count>${real.time.fork.count}</surefire.fork.count>
+    <!-- bin/verify tests the libraries, the simulator and the command in separate Maven runs. -->
+    <skip.library.tests>false</skip.library.tests>
+    <skip.simulator.tests>false</skip.simulator.tests>
+    <skipTests>${skip.library.tests}</skipTests>
     <nullaway.options>-Xep:NullAway:ERROR -Xep:RequireExplicitNullMarking:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine</nullaway.options>
   </properties>
 

@@ -14,6 +14,7 @@
   <properties>
     <!-- Leaves the cores to the member processes that the tests start. -->
     <surefire.module.options>-XX:TieredStopAtLevel=1</surefire.module.options>
+    <skipTests>false</skipTests>
   </properties>
 
   <dependencies>

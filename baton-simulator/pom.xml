@@ -16,6 +16,7 @@
     <surefire.module.options>-XX:Tier4InvocationThreshold=100000 -XX:Tier4MinInvocationThreshold=12000 -XX:Tier4CompileThreshold=300000 -XX:Tier4BackEdgeThreshold=800000</surefire.module.options>
     <!-- Its tests run in parallel threads instead. -->
     <surefire.fork.count>1</surefire.fork.count>
+    <skipTests>${skip.simulator.tests}</skipTests>
   </properties>
 
   <dependencies>

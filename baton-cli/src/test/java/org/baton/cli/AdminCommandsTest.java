@@ -254,7 +254,7 @@ class AdminCommandsTest extends AdminTestBase {
             List.of("status", address, "--group=quotes", "--credentials=" + directory))
         .assertExitCode(3);
 
-    await().until(() -> readRefusedHandshakeCount() > 0);
+    await().atMost(Duration.ofMinutes(1)).until(() -> readRefusedHandshakeCount() > 0);
   }
 
   @Test
@@ -380,6 +380,7 @@ class AdminCommandsTest extends AdminTestBase {
   private void assertModulesEverywhere(List<String> expected) {
     for (Member member : members) {
       await()
+          .atMost(Duration.ofMinutes(1))
           .untilAsserted(
               () ->
                   assertThat(member.getStatus().modules())

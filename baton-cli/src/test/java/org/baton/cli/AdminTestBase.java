@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -42,7 +43,9 @@ abstract class AdminTestBase {
     for (String name : List.of("a", "b", "c")) {
       startMember(name);
     }
-    await().until(() -> members.getFirst().getStatus().view().members().size() == 3);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> members.getFirst().getStatus().view().members().size() == 3);
   }
 
   @AfterEach

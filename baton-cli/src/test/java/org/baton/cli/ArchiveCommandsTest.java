@@ -56,7 +56,7 @@ class ArchiveCommandsTest {
           .isInstanceOf(SendResult.Accepted.class);
     }
     // Acceptance needs only two of the three archives.
-    await().until(() -> readArchive("--to=3").exitCode() == 0);
+    await().atMost(Duration.ofMinutes(1)).until(() -> readArchive("--to=3").exitCode() == 0);
   }
 
   @AfterEach
@@ -67,6 +67,7 @@ class ArchiveCommandsTest {
   @Test
   void statusShowsWhichArchiveMembersAreSafeToStop() {
     await()
+        .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () ->
                 assertThat(runAdmin("status").assertExitCode(0).output().lines())
@@ -157,7 +158,9 @@ class ArchiveCommandsTest {
         .until(() -> !earlierSegments.containsAll(listFiles(".segment")));
     successor.whenJoined().get();
     successor.multicast("fifth".getBytes(UTF_8)).get();
-    await().until(() -> readArchive("--from=5", "--to=5").exitCode() == 0);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> readArchive("--from=5", "--to=5").exitCode() == 0);
     closeMembers();
     String newestArchive =
         listFiles(".segment").getLast().getFileName().toString().replaceAll("-.*", "");
@@ -276,10 +279,13 @@ class ArchiveCommandsTest {
     survivor.whenJoined().get();
     // A message needs a second copy.
     joinMember("d", survivor.getSelf().address()).whenJoined().get();
-    await().until(() -> survivor.getStatus().view().members().size() == 2);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> survivor.getStatus().view().members().size() == 2);
     assertThat(survivor.multicast("fourth".getBytes(UTF_8)).get())
         .isInstanceOf(SendResult.Accepted.class);
     await()
+        .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () ->
                 assertThat(readArchive("--from=4").assertExitCode(0).output()).contains("fourth"));

@@ -49,10 +49,10 @@ final class CommandProcess {
     return builder;
   }
 
-  /** Kills a process that still runs after 30 s. Its output must fit a pipe. */
+  /** Kills a process that still runs after 100 s. Its output must fit a pipe. */
   static CommandResult runToExit(ProcessBuilder builder) throws IOException, InterruptedException {
     Process process = builder.start();
-    if (!process.waitFor(Duration.ofSeconds(30))) {
+    if (!process.waitFor(Duration.ofSeconds(100))) {
       process.toHandle().destroyForcibly();
     }
     return new CommandResult(

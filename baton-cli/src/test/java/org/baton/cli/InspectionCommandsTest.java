@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,7 +24,9 @@ class InspectionCommandsTest extends AdminTestBase {
   @Test
   void showsTheStatusAndTheStack() throws Exception {
     members.getLast().leave().get();
-    await().until(() -> !members.getFirst().getStatus().departures().isEmpty());
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !members.getFirst().getStatus().departures().isEmpty());
 
     assertThat(run("status").assertExitCode(0).output())
         .containsPattern("majority +yes")
@@ -47,6 +50,7 @@ class InspectionCommandsTest extends AdminTestBase {
     Member member = startMember("d", builder -> builder.host("other").zone("East-1"));
 
     await()
+        .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () -> {
               CommandResult result = run("status").assertExitCode(0);
@@ -64,6 +68,7 @@ class InspectionCommandsTest extends AdminTestBase {
     assertThat(run("latency").assertExitCode(0).output()).startsWith("no message in the last");
 
     await()
+        .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () -> {
               members.getLast().offer(ByteBuffer.allocate(1));

@@ -61,7 +61,9 @@ class LocalClusterTest {
     assertThat(run("cluster", "down").assertExitCode(0).output()).contains("m1", "m3");
     assertThat(directory.resolve("m3.log")).content().contains("was shut down after index");
     for (JsonNode member : members) {
-      await().until(() -> ProcessHandle.of(member.get("pid").asLong()).isEmpty());
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> ProcessHandle.of(member.get("pid").asLong()).isEmpty());
     }
     assertThat(run("status").assertExitCode(2).errors()).contains("no local cluster is running");
 

@@ -265,8 +265,23 @@ final class ModuleProcessTest {
     waitUntil(() -> acceptedPayloads.size() >= expectedCount);
   }
 
-  /** Reads every generation of every directory. A directory may lack a range that another has. */
+  /** A directory marks a message as durable one write after its acceptance. */
   private void assertArchivesMatchResults() throws Exception {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    Map<Long, String> payloadsByIndex;
+    do {
+      payloadsByIndex = readArchives();
+    } while (!Set.copyOf(payloadsByIndex.values()).containsAll(acceptedPayloads)
+        && System.nanoTime() - deadlineNanos < 0);
+    assertThat(payloadsByIndex.keySet()).last().isEqualTo((long) payloadsByIndex.size());
+    assertThat(payloadsByIndex.values())
+        .doesNotHaveDuplicates()
+        .containsAll(acceptedPayloads)
+        .noneMatch(refusedPayloads::contains);
+  }
+
+  /** Reads every generation of every directory. A directory may lack a range that another has. */
+  private Map<Long, String> readArchives() throws Exception {
     Map<Long, String> payloadsByIndex = new TreeMap<>();
     long lastGeneration = getStatus().archive().generation();
     for (int index = 0; index < MEMBER_COUNT; index++) {
@@ -281,11 +296,7 @@ final class ModuleProcessTest {
         }
       }
     }
-    assertThat(payloadsByIndex.keySet()).last().isEqualTo((long) payloadsByIndex.size());
-    assertThat(payloadsByIndex.values())
-        .doesNotHaveDuplicates()
-        .containsAll(acceptedPayloads)
-        .noneMatch(refusedPayloads::contains);
+    return payloadsByIndex;
   }
 
   private void assertOutcome(SwapRequest request, SwapRecord.State expectedState) throws Exception {

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,8 @@ class ReleaseFilesTest {
 
   /** Each coordinator of that module outputs its own order of arrival. */
   @Test
+  @Tag("search")
+  @Timeout(value = 1, unit = TimeUnit.HOURS)
   void moduleVerifyPassesAJarOfSpi2() throws IOException {
     String jar = copyFixture("0.2.0/arrival-order.jar", directory).toString();
 

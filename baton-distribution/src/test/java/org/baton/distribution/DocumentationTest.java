@@ -7,7 +7,9 @@ import static org.assertj.core.api.InstanceOfAssertFactories.PATH;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,12 +147,24 @@ class DocumentationTest {
   }
 
   private static List<Path> listSourceFiles(String extension) throws IOException {
-    Pattern generated = Pattern.compile("(^|/)(target|node_modules)/");
-    try (Stream<Path> files = Files.walk(HOME)) {
-      return files
-          .filter(file -> file.toString().endsWith(extension))
-          .filter(file -> !generated.matcher(HOME.relativize(file).toString()).find())
-          .toList();
+    List<Path> files = new ArrayList<>();
+    collectSourceFiles(HOME, extension, files);
+    return files;
+  }
+
+  /** Does not enter generated directories, in which concurrent tests delete files. */
+  private static void collectSourceFiles(Path directory, String extension, List<Path> files)
+      throws IOException {
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+      for (Path entry : entries) {
+        String name = entry.getFileName().toString();
+        if (name.endsWith(extension)) {
+          files.add(entry);
+        } else if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)
+            && !name.matches("target|node_modules|\\.git")) {
+          collectSourceFiles(entry, extension, files);
+        }
+      }
     }
   }
 

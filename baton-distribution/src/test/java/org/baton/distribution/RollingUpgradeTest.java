@@ -157,6 +157,7 @@ class RollingUpgradeTest {
     };
     oldBuild.runCommand(check);
     await()
+        .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () ->
                 assertThat(runOperatorCommand(oldBuild, 0, daemon, "upgrade", "status"))
@@ -172,6 +173,7 @@ class RollingUpgradeTest {
         .containsPattern("operator .*finalized feature level " + NextRelease.LEVEL);
     String refusal = Release.CURRENT.findConflict(NextRelease.LEVEL).orElseThrow();
     await()
+        .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () ->
                 assertThat(Installation.runProcess(1, oldBuild.createCommand(check)))

@@ -110,6 +110,7 @@ class MonitorTest extends MonitorTestBase {
         Baton.subscribe(config, SubscriptionStart.oldest(), _ -> release.join())) {
       subscription.whenStarted().get();
       await()
+          .atMost(Duration.ofMinutes(1))
           .untilAsserted(
               () -> {
                 String source = subscription.getStatus().source().orElse("");

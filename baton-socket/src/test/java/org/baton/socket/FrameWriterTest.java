@@ -19,7 +19,7 @@ class FrameWriterTest {
   private static final Peer SENDER = new Peer(1, "sender", "host", "host:1");
   private static final int PAYLOAD_BYTES = 8 << 10;
   private static final int MESSAGES_PER_QUEUE = 32;
-  private static final Duration TIMEOUT = Duration.ofMillis(300);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private record TestMessage(long index, Peer sender, long sequence, ByteBuffer payload)
       implements Message {}

@@ -104,7 +104,9 @@ public final class HandlerWatchdog {
     return false;
   }
 
-  /** Returns the whole interval if the thread is blocked or in native code, or else its CPU time. */
+  /**
+   * Returns the whole interval if the thread is blocked or in native code, or else its CPU time.
+   */
   private long measurePollNanos() {
     long cpuNanos = THREADS.getThreadCpuTime(thread.threadId());
     long usedNanos = cpuNanos - previousCpuNanos;

@@ -131,8 +131,11 @@ final class ModuleVerifierTest {
         createFactory(
             () -> {
               lock.lock();
-              lock.unlock();
-              return Map.of();
+              try {
+                return Map.of();
+              } finally {
+                lock.unlock();
+              }
             });
     FutureTask<Outcome> verification =
         new FutureTask<>(() -> new ModuleVerifier(factory, Map.of()).verify(SEED, null));
