@@ -20,11 +20,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.baton.api.Artifact;
 import org.baton.api.Baton;
 import org.baton.api.MemberStatus;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
+import org.baton.api.PendingRestart;
 import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
@@ -173,15 +175,7 @@ final class ModuleProcessTest {
     // Lets the sends meet the fault. No assertion depends on how far it has got.
     Thread.sleep(Duration.ofSeconds(3));
     dryRun.cancel(true);
-    killMembers();
-    stopTraffic();
-    Files.delete(getFaultFile());
-    for (int index = 0; index < MEMBER_COUNT; index++) {
-      startMember(index);
-    }
-    startTraffic(waitForGroup());
-    waitForAcceptances();
-    stopTraffic();
+    killAndRestartGroup();
 
     assertArchivesMatchResults();
     List<SwapRecord.State> states =
@@ -194,6 +188,58 @@ final class ModuleProcessTest {
     } else {
       assertThat(states).containsExactly(SwapRecord.State.COMPLETED);
     }
+  }
+
+  /** The fault {@code EXIT} reaches this state if the kill comes between two members' leaves. */
+  @Test
+  void killOfTheLastMemberAfterTheOthersHaveLeftLosesNoMessage() throws Exception {
+    waitForAcceptances();
+    for (Process process : processes.subList(1, MEMBER_COUNT)) {
+      process.destroy();
+      process.waitFor();
+    }
+    waitUntil(() -> getStatus().view().members().size() == 1);
+
+    killAndRestartGroup();
+
+    assertArchivesMatchResults();
+  }
+
+  private void killAndRestartGroup() throws Exception {
+    killMembers();
+    stopTraffic();
+    Files.deleteIfExists(getFaultFile());
+    for (int index = 0; index < MEMBER_COUNT; index++) {
+      startMember(index);
+    }
+    waitUntil(() -> getStatus().hasMajority() || forceRestartOfViewOfOne());
+    startTraffic(waitForGroup());
+    waitForAcceptances();
+    stopTraffic();
+  }
+
+  /**
+   * The crash of a view of one member needs a force, which loses nothing if every directory answers
+   * (docs/restart.md). Returns false if any member waits for something else.
+   */
+  private boolean forceRestartOfViewOfOne() throws Exception {
+    List<PendingRestart> restarts = new ArrayList<>();
+    for (String address : addresses) {
+      var client = new AdminClient(List.of(address), "orders", Optional.empty());
+      client
+          .getStatus()
+          .status()
+          .archive()
+          .pendingRestart()
+          .filter(it -> it.unmetRequirement().contains("had one member"))
+          .ifPresent(restarts::add);
+    }
+    if (restarts.size() < MEMBER_COUNT) {
+      return false;
+    }
+    long lastIndex = restarts.getFirst().longestIndex();
+    return executeCommand("archive", "force-restart", "--accept-loss-after=" + lastIndex).exitCode()
+        == 0;
   }
 
   private void startMember(int index, String... options) throws IOException {
@@ -283,9 +329,8 @@ final class ModuleProcessTest {
   /** Reads every generation of every directory. A directory may lack a range that another has. */
   private Map<Long, String> readArchives() throws Exception {
     Map<Long, String> payloadsByIndex = new TreeMap<>();
-    long lastGeneration = getStatus().archive().generation();
     for (int index = 0; index < MEMBER_COUNT; index++) {
-      for (long generation = 1; generation <= lastGeneration; generation++) {
+      for (long generation : listGenerations(getDataDirectory(index))) {
         List<String> command =
             List.of("archive", "read", getDataDirectory(index) + "", "--generation=" + generation);
         for (String line : CommandResult.execute(command).output().lines().toList()) {
@@ -299,6 +344,18 @@ final class ModuleProcessTest {
     return payloadsByIndex;
   }
 
+  /** A force skips at least 1,000 generations. See docs/archive-format.md for the file names. */
+  private static List<Long> listGenerations(Path dataDirectory) throws IOException {
+    try (Stream<Path> files = Files.list(dataDirectory)) {
+      return files
+          .map(it -> it.getFileName().toString())
+          .filter(it -> it.matches("g\\d+_.*"))
+          .map(it -> Long.valueOf(it.substring(1, it.indexOf('_'))))
+          .distinct()
+          .toList();
+    }
+  }
+
   private void assertOutcome(SwapRequest request, SwapRecord.State expectedState) throws Exception {
     SwapRecord swap = createClient().swap(request, TIMEOUT, _ -> {});
     assertThat(swap.state()).as(swap.reason()).isEqualTo(expectedState);
@@ -306,10 +363,14 @@ final class ModuleProcessTest {
 
   /** Returns the output of a successful command to the last member. */
   private String runCommand(String... arguments) {
+    return executeCommand(arguments).assertExitCode(0).output();
+  }
+
+  private CommandResult executeCommand(String... arguments) {
     List<String> command = new ArrayList<>(List.of(arguments));
     command.addAll(
         List.of("--address=" + addresses.getLast(), "--group=orders", "--disable-security"));
-    return CommandResult.execute(command).assertExitCode(0).output();
+    return CommandResult.execute(command);
   }
 
   private static SwapRequest createRequest(ModuleKind kind, Artifact jar) {
