@@ -3,6 +3,7 @@ package org.baton.core.memory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Finds chunks of the preallocated log for one writer, which may have been deposed without knowing
@@ -13,8 +14,10 @@ import java.util.List;
  * chunk with a compare-and-set. Tags only grow, so a stale claim fails.
  */
 final class ChunkAllocator {
-  static final int NO_CHUNK = -1;
   static final int RESERVED_CHUNK_COUNT = Reserve.NONE.getFirstChunkIndex();
+
+  private static final int NO_CHUNK = -1;
+  private static final int[] NO_CHUNKS = {};
 
   private record PinnedRange(int slotIndex, long start, long end) {}
 
@@ -27,7 +30,7 @@ final class ChunkAllocator {
   private int usedCount;
   private final BitSet occupied = new BitSet();
 
-  /** The number of consecutive free chunks that {@link Reserve#NONE} leaves. */
+  /** The number of free chunks that {@link Reserve#NONE} leaves. */
   private int copyChunkCount;
 
   ChunkAllocator(NodeRegion region, Pin writerPin) {
@@ -37,56 +40,53 @@ final class ChunkAllocator {
   }
 
   /**
-   * Claims consecutive chunks for the positions from {@code position}, and returns the index of the
-   * first, or {@link #NO_CHUNK}. It prefers low indexes, so the log cycles through as little memory
-   * as possible.
+   * Claims chunks for the positions from {@code position}, and returns their indexes, or none. It
+   * prefers low indexes, so the log cycles through as little memory as possible.
    */
-  int claim(int chunkCount, long position, long publishedStart, Reserve reserve) {
+  int[] claim(
+      int chunkCount, boolean isConsecutive, long position, long publishedStart, Reserve reserve) {
     extendPin(position + (long) chunkCount * chunkBytes);
     while (true) {
       scanChunks(publishedStart);
-      int first = findSpareChunks(RESERVED_CHUNK_COUNT, chunkCount);
-      if (first == NO_CHUNK && reserve == Reserve.PROTOCOL) {
-        first = findSpareChunks(0, chunkCount);
+      boolean isSpare = hasSpareChunks(chunkCount);
+      if (!isSpare && reserve == Reserve.NONE) {
+        return NO_CHUNKS;
       }
-      if (first == NO_CHUNK && reserve != Reserve.NONE) {
-        first = findFreeChunks(reserve.getFirstChunkIndex(), chunkCount);
-      }
-      if (first == NO_CHUNK || tryTagChunks(first, chunkCount, position)) {
-        return first;
+      int fromIndex = isSpare ? RESERVED_CHUNK_COUNT : reserve.getFirstChunkIndex();
+      int[] indexes =
+          listFreeChunks(findFreeChunks(fromIndex, isConsecutive ? chunkCount : 1), chunkCount);
+      if (indexes.length == 0 || tryTagChunks(indexes, position)) {
+        return indexes;
       }
     }
   }
 
   /**
-   * Like {@link #claim}, for the chunks from {@code first}. It fails if lower chunks have space for
-   * the whole record.
+   * Like {@link #claim}, for the consecutive chunks from {@code first}. It fails if lower chunks
+   * have space for the whole record.
    */
   boolean tryClaimAt(int first, int chunkCount, long position, long publishedStart) {
     extendPin(position + (long) chunkCount * chunkBytes);
     scanChunks(publishedStart);
     int lowest = findFreeChunks(RESERVED_CHUNK_COUNT, chunkCount + 1);
-    return findSpareChunks(first, chunkCount) == first
+    return findFreeChunks(first, chunkCount) == first
+        && hasSpareChunks(chunkCount)
         && (lowest == NO_CHUNK || lowest >= first)
-        && tryTagChunks(first, chunkCount, position);
+        && tryTagChunks(listFreeChunks(first, chunkCount), position);
   }
 
-  void setCopyBytes(long byteCount) {
-    copyChunkCount = (int) Math.ceilDiv(byteCount, chunkBytes);
+  void setCopyChunkCount(int chunkCount) {
+    copyChunkCount = chunkCount;
   }
 
   LogSpace measureSpace(long publishedStart) {
     scanChunks(publishedStart);
     long totalBytes = (long) Math.max(tags.length - RESERVED_CHUNK_COUNT, 0) * chunkBytes;
-    long freeBytes = totalBytes;
     long usableBytes = totalBytes;
     for (int index = RESERVED_CHUNK_COUNT; index < usedCount; index++) {
-      if (occupied.get(index)) {
-        freeBytes -= chunkBytes;
-        usableBytes -= tags[index] <= publishedStart ? chunkBytes : 0;
-      }
+      usableBytes -= occupied.get(index) && tags[index] <= publishedStart ? chunkBytes : 0;
     }
-    return new LogSpace(totalBytes, usableBytes, freeBytes);
+    return new LogSpace(totalBytes, usableBytes, (long) countFreeChunks() * chunkBytes);
   }
 
   private void extendPin(long end) {
@@ -149,20 +149,27 @@ final class ChunkAllocator {
     return ranges;
   }
 
-  /** Like {@link #findFreeChunks}, without the highest {@link #copyChunkCount} consecutive ones. */
-  private int findSpareChunks(int fromIndex, int chunkCount) {
-    int end = tags.length;
-    while (end > RESERVED_CHUNK_COUNT && end - occupied.previousSetBit(end - 1) <= copyChunkCount) {
-      end = occupied.previousSetBit(end - 1);
+  /** Tells whether a claim needs no reserved chunk, and leaves a copy possible if it is now. */
+  private boolean hasSpareChunks(int chunkCount) {
+    int freeCount = countFreeChunks();
+    return chunkCount <= freeCount - (copyChunkCount <= freeCount ? copyChunkCount : 0);
+  }
+
+  private int countFreeChunks() {
+    int end = Math.max(tags.length, RESERVED_CHUNK_COUNT);
+    return end - RESERVED_CHUNK_COUNT - occupied.get(RESERVED_CHUNK_COUNT, end).cardinality();
+  }
+
+  /** Returns the lowest {@code chunkCount} free chunks from {@code first} on, or none. */
+  private int[] listFreeChunks(int first, int chunkCount) {
+    if (first == NO_CHUNK) {
+      return NO_CHUNKS;
     }
-    int start = end - copyChunkCount;
-    if (start < RESERVED_CHUNK_COUNT) {
-      return findFreeChunks(fromIndex, chunkCount);
-    }
-    occupied.set(start, end);
-    int first = findFreeChunks(fromIndex, chunkCount);
-    occupied.clear(start, end);
-    return first;
+    int[] indexes =
+        IntStream.iterate(first, index -> occupied.nextClearBit(index + 1))
+            .limit(chunkCount)
+            .toArray();
+    return indexes[chunkCount - 1] < tags.length ? indexes : NO_CHUNKS;
   }
 
   private int findFreeChunks(int fromIndex, int chunkCount) {
@@ -175,11 +182,11 @@ final class ChunkAllocator {
     return first + chunkCount <= tags.length ? first : NO_CHUNK;
   }
 
-  private boolean tryTagChunks(int first, int chunkCount, long position) {
-    for (int offset = 0; offset < chunkCount; offset++) {
-      long tag = position + (offset + 1L) * chunkBytes;
-      if (!region.compareAndSetWord(
-          Layout.CHUNK_TAGS + first + offset, tags[first + offset], tag)) {
+  private boolean tryTagChunks(int[] indexes, long position) {
+    long tag = position;
+    for (int index : indexes) {
+      tag += chunkBytes;
+      if (!region.compareAndSetWord(Layout.CHUNK_TAGS + index, tags[index], tag)) {
         return false;
       }
     }

@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
  * <p>The log is a chain of segments, each of which only one writer ever writes. A segment lies in
  * one chunk, or has a single record. Its first entry holds the position of its first record, and
  * the address of the previous segment. A record is an entry whose header holds its type and its
- * size.
+ * size. One that finds no consecutive chunks is a {@link SplitRecord}.
  */
 public abstract sealed class LogView implements AutoCloseable permits LogReader, LogWriter {
   static final int SEGMENT_HEADER_BYTES = Layout.getEntryBytes(Long.BYTES);
@@ -57,7 +57,7 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
   }
 
   public final int getType(long position) {
-    return (int) (region.readHeader(getAddress(position)) >> Integer.SIZE);
+    return (int) ((region.readHeader(getAddress(position)) & ~SplitRecord.FLAG) >> Integer.SIZE);
   }
 
   /** Returns the position after the record at {@code position}. */
@@ -66,12 +66,15 @@ public abstract sealed class LogView implements AutoCloseable permits LogReader,
   }
 
   /**
-   * Returns a record's bytes without a copy. Any thread may read them while {@code position} is in
-   * this view. A write to them crashes the process.
+   * Returns a record's bytes, without a copy unless it is split. Any thread may read them while
+   * {@code position} is in this view. A write to them crashes the process.
    */
   public final ByteBuffer read(long position) {
     long address = getAddress(position);
-    return region.readBody(address, (int) region.readHeader(address));
+    long header = region.readHeader(address);
+    return SplitRecord.isSplit(header)
+        ? SplitRecord.load(region, address).readBody()
+        : region.readBody(address, (int) header);
   }
 
   /** Ends the validity of every buffer that this view returned. Thread-safe and idempotent. */

@@ -106,7 +106,9 @@ public final class LogWriter extends LogView {
         () -> {
           closeLock.readLock().lock();
           try {
-            if (isOpen()) {
+            if (isOpen() && SplitRecord.isSplit(header)) {
+              SplitRecord.load(region, address).writeBody(body);
+            } else if (isOpen()) {
               region.writeEntry(address, header, (int) header, body);
             }
           } finally {
@@ -140,9 +142,14 @@ public final class LogWriter extends LogView {
     }
   }
 
-  /** Keeps consecutive chunks free for a record of {@code byteCount} with {@link Reserve#COPY}. */
+  /** Keeps chunks free for a record of {@code byteCount} with {@link Reserve#COPY}. */
   public void setCopyBytes(long byteCount) {
-    allocator.setCopyBytes(byteCount + SEGMENT_HEADER_BYTES + 2 * Layout.ENTRY_HEADER_BYTES);
+    allocator.setCopyChunkCount(SplitRecord.countChunks(byteCount, region.getChunkBytes()));
+  }
+
+  /** Returns the size of the memory that only {@link Reserve#PROTOCOL} can use. */
+  public long getReserveBytes() {
+    return (long) ChunkAllocator.RESERVED_CHUNK_COUNT * region.getChunkBytes();
   }
 
   public LogSpace measureSpace() {
@@ -260,24 +267,32 @@ public final class LogWriter extends LogView {
     long tailBytes = segmentChunkIndex >= reserve.getFirstChunkIndex() ? remainingSegmentBytes : 0;
     if (entryBytes <= tailBytes && !needsNewSegment) {
       region.writeEntry(appendAddress, header, byteCount, body);
-    } else {
-      int chunkBytes = region.getChunkBytes();
-      int segmentBytes = SEGMENT_HEADER_BYTES + entryBytes;
-      long address = claimSegment(segmentBytes, tailBytes, reserve);
-      if (address == NO_ADDRESS) {
-        return NodeMemory.NO_POSITION;
-      }
-      region.writeEntry(address + SEGMENT_HEADER_BYTES, header, byteCount, body);
-      linkSegment(address);
-      segmentChunkIndex = Layout.getChunkIndex(address + segmentBytes - 1, chunkBytes);
-      needsNewSegment = segmentChunkIndex > Layout.getChunkIndex(address, chunkBytes);
-      remainingSegmentBytes =
-          Layout.getChunkAddress(segmentChunkIndex + 1, chunkBytes) - appendAddress;
+      advanceEnd(appendAddress + entryBytes, entryBytes);
+      return position;
     }
-    appendAddress += entryBytes;
-    remainingSegmentBytes -= entryBytes;
-    setEnd(position + entryBytes);
+    long address = claimSegment(SEGMENT_HEADER_BYTES + entryBytes, tailBytes, reserve);
+    if (address == NO_ADDRESS) {
+      return tryAppendSplit(header, reserve, body) ? position : NodeMemory.NO_POSITION;
+    }
+    region.writeEntry(address + SEGMENT_HEADER_BYTES, header, byteCount, body);
+    linkSegment(address, address + SEGMENT_HEADER_BYTES + entryBytes, entryBytes);
     return position;
+  }
+
+  private boolean tryAppendSplit(long header, Reserve reserve, Consumer<ByteBuffer> body) {
+    int chunkCount = SplitRecord.countChunks((int) header, region.getChunkBytes());
+    int[] chunkIndexes =
+        allocator.claim(chunkCount, false, getEnd() - SEGMENT_HEADER_BYTES, getLogStart(), reserve);
+    if (chunkIndexes.length == 0) {
+      return false;
+    }
+    SplitRecord record = SplitRecord.create(region, chunkIndexes, header);
+    record.writeBody(body);
+    linkSegment(
+        Layout.getChunkAddress(chunkIndexes[0], region.getChunkBytes()),
+        record.getEndAddress(),
+        record.getEntryBytes());
+    return true;
   }
 
   /**
@@ -297,11 +312,11 @@ public final class LogWriter extends LogView {
                 getLogStart()))) {
       return appendAddress;
     }
-    int first =
-        allocator.claim(Math.ceilDiv(segmentBytes, chunkBytes), position, getLogStart(), reserve);
-    return first == ChunkAllocator.NO_CHUNK
+    int chunkCount = Math.ceilDiv(segmentBytes, chunkBytes);
+    int[] chunkIndexes = allocator.claim(chunkCount, true, position, getLogStart(), reserve);
+    return chunkIndexes.length == 0
         ? NO_ADDRESS
-        : Layout.getChunkAddress(first, chunkBytes);
+        : Layout.getChunkAddress(chunkIndexes[0], chunkBytes);
   }
 
   private long getLogStart() {
@@ -312,10 +327,21 @@ public final class LogWriter extends LogView {
     return segmentChunkIndex < ChunkAllocator.RESERVED_CHUNK_COUNT;
   }
 
-  private void linkSegment(long address) {
+  /** The segment at {@code address} has one record so far, which ends at {@code endAddress}. */
+  private void linkSegment(long address, long endAddress, int entryBytes) {
     region.writeEntry(address, getEnd(), Long.BYTES, body -> body.putLong(segmentAddress));
     addSegment(getEnd(), address);
     segmentAddress = address;
-    appendAddress = address + SEGMENT_HEADER_BYTES;
+    int chunkBytes = region.getChunkBytes();
+    segmentChunkIndex = Layout.getChunkIndex(endAddress - 1, chunkBytes);
+    needsNewSegment = segmentChunkIndex > Layout.getChunkIndex(address, chunkBytes);
+    advanceEnd(endAddress, entryBytes);
+  }
+
+  private void advanceEnd(long endAddress, int entryBytes) {
+    appendAddress = endAddress;
+    remainingSegmentBytes =
+        Layout.getChunkAddress(segmentChunkIndex + 1, region.getChunkBytes()) - endAddress;
+    setEnd(getEnd() + entryBytes);
   }
 }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -23,6 +24,8 @@ import org.baton.core.memory.InProcessNode.NodeThread;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeMemoryTest {
   private static final int CHUNK_BYTES = 1024;
@@ -296,6 +299,51 @@ class NodeMemoryTest {
     appendAndTruncate(writer, 10);
 
     assertThat(writer.measureSpace().usableBytes()).isBetween(69L * CHUNK_BYTES, 70L * CHUNK_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1001, 2008, 2009, 3024, 3025, 5000})
+  void recordIsSplitOverFreeChunksThatAreNotConsecutive(int byteCount) {
+    pinEveryOtherChunk();
+    byte[] body = new byte[byteCount];
+    new Random(1).nextBytes(body);
+
+    long position = writer.tryAppend(7, byteCount, Reserve.NONE, buffer -> buffer.put(body));
+    long nextPosition = appendRecord(writer, 8, 10);
+    writer.commit();
+
+    assertThat(position).isPositive();
+    LogReader splitReader = requireNonNull(attach(20).openReader());
+    splitReader.skipToEnd();
+    appendAndTruncate(writer, 100);
+    assertThat(splitReader.getType(position)).isEqualTo(7);
+    assertThat(splitReader.read(position)).isEqualTo(ByteBuffer.wrap(body));
+    assertThat(splitReader.getNextPosition(position)).isEqualTo(nextPosition);
+    assertThat(splitReader.read(nextPosition)).isEqualTo(ByteBuffer.wrap(createBody(8, 10)));
+  }
+
+  @Test
+  void splitRecordCanBeFilledLater() {
+    pinEveryOtherChunk();
+    long position = writer.tryAppend(7, 3000, Reserve.NONE, _ -> {});
+
+    writer.fillAsync(position, body -> body.put(createBody(7, 3000)), Runnable::run).join();
+
+    assertThat(writer.read(position)).isEqualTo(ByteBuffer.wrap(createBody(7, 3000)));
+  }
+
+  /** Leaves eight free chunks beyond the reserve. */
+  private void pinEveryOtherChunk() {
+    reader.close();
+    node.setLogCapacityBytes(24 * CHUNK_BYTES);
+    for (int index = 0; index < 8; index++) {
+      appendRecord(writer, 1, 1000);
+      long position = appendRecord(writer, 1, 1000);
+      writer.commit();
+      assertThat(attach(3 + index).tryPinRecords(position + 500, position + 508)).isNotNull();
+    }
+    writer.truncate(writer.getEnd());
+    writer.commit();
   }
 
   private int fillChunks(Reserve reserve) {

@@ -2,6 +2,7 @@ package org.baton.core.node.takeover;
 
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.memory.Reserve;
@@ -69,11 +70,16 @@ final class SavedSlots {
       return;
     }
     Comparator<Entry> oldestFirst = Comparator.comparingLong(it -> it.position);
-    for (Entry entry :
-        entries.stream().filter(it -> it.position < end).sorted(oldestFirst).toList()) {
+    List<Entry> oldEntries =
+        entries.stream().filter(it -> it.position < end).sorted(oldestFirst).toList();
+    long byteCount =
+        oldEntries.stream().mapToLong(it -> log.getSlotBytes(it.slotIndex).length).sum();
+    // The copies of the blocks may have filled the log, and free nothing without these.
+    Reserve reserve = byteCount <= writer.getReserveBytes() / 4 ? Reserve.PROTOCOL : Reserve.NONE;
+    for (Entry entry : oldEntries) {
       byte[] bytes = log.getSlotBytes(entry.slotIndex);
       long position =
-          writer.tryAppend(RecordTypes.SLOT, bytes.length, Reserve.NONE, body -> body.put(bytes));
+          writer.tryAppend(RecordTypes.SLOT, bytes.length, reserve, body -> body.put(bytes));
       if (position == NodeMemory.NO_POSITION) {
         break;
       }
