@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -19,6 +21,7 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +126,42 @@ final class LeafTest {
         cluster -> {
           cluster.getFaults().crash(Scripts.listOrdinaryByRank(cluster).get(1), false);
           assertSendsAreAccepted(cluster, cluster.listActive(), Duration.ofMillis(35));
+        });
+  }
+
+  /** Every node has the blocks when the roles change, so each rerouted copy is a duplicate. */
+  @Test
+  void newLeaderDoesNotRerouteTheWholeBacklogOfADemotedWriter() {
+    ModuleSpec module =
+        ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "striped-tree")
+            .withParameters(Map.of("lanes", "1"));
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(MEMBER_COUNT).withModules(List.of(module)),
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster.runFor(Duration.ofSeconds(3));
+          List<SimulatedMember> senders = Scripts.listOrdinaryByRank(cluster);
+          Duration pause = Duration.ofSeconds(1);
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setConditions(new NetworkConditions(250_000, 0, Long.MAX_VALUE, 0, 0, 0, true));
+          cluster.listCoordinators().forEach(it -> cluster.getFaults().pause(it, pause));
+          for (SimulatedMember sender : senders) {
+            byte[] payload = new byte[1_000_000];
+            new Random(sender.getIndex()).nextBytes(payload);
+            sender.send(payload);
+          }
+          cluster.runFor(Duration.ofMillis(10));
+          cluster.getFaults().pause(senders.getFirst(), pause);
+          long duplicateCount = cluster.sumCounter("blocks_duplicated");
+
+          assertSendsAreAccepted(cluster, List.of(senders.getLast()), Duration.ofMillis(950));
+
+          int receiverCount = MEMBER_COUNT - 5;
+          assertThat(cluster.sumCounter("blocks_duplicated") - duplicateCount)
+              .isBetween(1L, (long) senders.size() * receiverCount / 2);
         });
   }
 

@@ -42,17 +42,8 @@ final class SlowHostTest {
 
   @Test
   @Tag("search")
-  @KnownIssue(
-      value = "H84: the group refuses sends in this overload, and does not recover",
-      failure = "Expecting empty but was: \\[\"no_false_refusal\", \"no_deadlock\"\\]")
   void overloadSeed120BreaksNoInvariant() {
-    List<String> failedChecks =
-        listSeed120Violations().stream()
-            .filter(it -> !OverloadResults.isSpeedMiss(it))
-            .map(Violation::check)
-            .distinct()
-            .toList();
-    assertThat(failedChecks).isEmpty();
+    assertThat(listSeed120Violations()).allMatch(OverloadResults::isSpeedMiss);
   }
 
   @Test
@@ -62,7 +53,7 @@ final class SlowHostTest {
       failure =
           "Expecting empty but was: \\[((goodput: with a backlog, |quiet_sender_latency: |delivery_gap: )[^,]*(, )?)+\\]")
   void overloadSeed120Passes() {
-    assertThat(listSeed120Violations()).filteredOn(OverloadResults::isSpeedMiss).isEmpty();
+    assertThat(listSeed120Violations()).isEmpty();
   }
 
   private static List<Violation> listSeed120Violations() {

@@ -35,7 +35,8 @@ public interface ReliableMulticast {
 
   /**
    * Starts a new route for an unordered block, if its last route depends on a member that is no
-   * longer eligible. The block's writer gets this call, or the leader if that writer is a leaf.
+   * longer eligible. The block's writer gets this call, or the leader if that writer is a leaf. The
+   * store drops the new routes of a large backlog, whose blocks are pulled if necessary.
    */
   default void reroute(BlockId block) {}
 }

@@ -23,6 +23,7 @@ import org.baton.core.block.PackedBlock;
 import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
 import org.baton.core.node.repair.BlockRepair;
+import org.baton.core.node.repair.RepairBudget;
 import org.baton.core.node.repair.SentCopies;
 import org.baton.core.platform.Platform;
 import org.baton.core.service.Lanes;
@@ -92,6 +93,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final OrderingLatency orderingLatency = new OrderingLatency();
   private final LaneAnnouncer announcer;
   private final BlockRepair repair;
+  private final RepairBudget rerouteBudget = new RepairBudget();
   private final RepairTail tail;
   private final TransitTracker transit;
   private final Links links;
@@ -204,7 +206,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       throw new ContractViolation("a route has more than " + MAX_ROUTE_RANKS + " ranks");
     }
     Lane.Entry entry = findEntry(id);
-    if (entry != null) {
+    if (entry != null && tryReserveCopies(entry, route, destinations.size())) {
       entry.forwardedCount += destinations.size();
       if (entry.forwardedCount > MAX_COPIES_PER_NODE * maxNodeCount) {
         throw new ContractViolation("it forwarded one block " + entry.forwardedCount + " times");
@@ -589,6 +591,18 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     }
   }
 
+  /**
+   * An overload leaves a whole window unordered. New routes for all of it would saturate their
+   * origin, and so cause the next change of roles. The other blocks keep their routes, or are
+   * pulled.
+   */
+  private boolean tryReserveCopies(Lane.Entry entry, BlockRoute route, int copyCount) {
+    boolean isRelayed = entry.received != null && entry.received.route().equals(route);
+    return route.attempt() == 0
+        || isRelayed
+        || rerouteBudget.trySpend((long) copyCount * entry.block.getByteCount(), clock.getNanos());
+  }
+
   private void rerouteIfAdopted(BlockId id) {
     if (adoptedWriterIds.contains(id.writerId())) {
       multicast.reroute(id);
@@ -697,6 +711,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     entry.arrivalNanos = platform.nanoTime();
     observer.onStored(block, entry.arrivalNanos);
     repair.recordStored(block.getByteCount());
+    rerouteBudget.recordStored(block.getByteCount());
     storedBytes += block.getByteCount();
     retainedBytes += block.getByteCount();
 

@@ -38,6 +38,11 @@ final class CreditController {
   private long paceAdvanceNanos;
   private long saturationNanos;
 
+  // The share of the last credit of a predecessor, and the time until which it bounds the next
+  // ones.
+  private long inheritedShare;
+  private long inheritanceEndNanos;
+
   void setMembersPerCore(int membersPerCore) {
     pace.setMembersPerCore(membersPerCore);
     window.setMembersPerCore(membersPerCore);
@@ -93,6 +98,8 @@ final class CreditController {
     targetDelay.followCredit(credit);
     creditNanos = nowNanos;
     saturationNanos = credit.isOverloaded() ? Long.MAX_VALUE / 2 : 0;
+    inheritedShare = Math.max(credit.share(), credit.window() / voterCount);
+    inheritanceEndNanos = credit.isThrottled() ? Long.MAX_VALUE : 0;
   }
 
   Credit computeCredit(long minRoundTripNanos, long nowNanos) {
@@ -124,6 +131,11 @@ final class CreditController {
     targetDelay.recordInterval(elapsedNanos, totalCost, passedCost, load, window.getCost());
     creditNanos = nowNanos;
     long share = isStalled ? 0 : computeShare(costs, window.getCost());
+    inheritanceEndNanos = Math.min(inheritanceEndNanos, nowNanos + targetDelayNanos);
+    if (nowNanos < inheritanceEndNanos && costs.length < voterCount) {
+      // The demands are still on their way here, and each sender would take the whole window.
+      share = Math.min(share, inheritedShare);
+    }
     long probeShare = computeShare(costs, targetDelay.getOpenCost(window.getCost()));
     long maxQueuedCost =
         saturationNanos > SETTLING_DELAY_COUNT * targetDelayNanos

@@ -1,11 +1,11 @@
 package org.baton.core.node.repair;
 
 /**
- * Limits the blocks that this node sends to requesters other than its few neighbors. In a congested
- * group, dozens ask the proposer and the writers for every late block. See
- * journal/decisions/backlog-control.md.
+ * Limits one kind of extra copies that this node sends: rerouted blocks, or repairs for requesters
+ * other than its few neighbors. In a congested group, dozens ask the proposer and the writers for
+ * every late block. See journal/decisions/backlog-control.md.
  */
-final class RepairBudget {
+public final class RepairBudget {
   private static final long MAX_BYTES = 4 << 20;
   private static final int STORED_BYTES_PER_BUDGET_BYTE = 4;
 
@@ -15,11 +15,11 @@ final class RepairBudget {
   private long availableBytes = MAX_BYTES;
   private long refillNanos;
 
-  void recordStored(int byteCount) {
+  public void recordStored(int byteCount) {
     addBytes(byteCount / STORED_BYTES_PER_BUDGET_BYTE);
   }
 
-  boolean trySpend(int byteCount, long nowNanos) {
+  public boolean trySpend(long byteCount, long nowNanos) {
     addBytes((nowNanos - refillNanos) / NANOS_PER_BUDGET_BYTE);
     refillNanos = nowNanos;
     if (availableBytes <= 0) {

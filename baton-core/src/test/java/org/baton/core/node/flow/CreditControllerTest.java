@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.LongStream;
 import org.baton.api.Peer;
 import org.baton.core.credit.CostLedger;
 import org.baton.core.credit.SendCredit;
@@ -71,6 +72,27 @@ class CreditControllerTest {
     runPeriods(1, 10, 1000);
 
     assertThat(credit.window()).isBetween(14_000_000L, 15_000_000L);
+  }
+
+  @Test
+  void successorKeepsTheShareUntilTheDemandsHaveHadTimeToArrive() {
+    List<Peer> voters =
+        LongStream.rangeClosed(1, 10).mapToObj(id -> new Peer(id, "m" + id, "h", "h:1")).toList();
+    controller.setVoters(voters);
+    runPeriods(1, 10, 1000);
+    voters.forEach(
+        it -> controller.recordReport(new FlowReport(it.id(), 1000, 1 << 30, true), nowNanos));
+    Credit inherited = controller.computeCredit(0, nowNanos);
+    controller = new CreditController();
+    controller.setVoters(voters);
+    controller.followCredit(inherited, nowNanos);
+    nowNanos += MILLISECONDS.toNanos(500);
+
+    assertThat(controller.computeCredit(0, nowNanos).share())
+        .isEqualTo(inherited.share())
+        .isEqualTo(inherited.window() / 10);
+    credit = controller.computeCredit(0, nowNanos + inherited.targetDelayNanos());
+    assertThat(credit.share()).isEqualTo(credit.window());
   }
 
   @Test
