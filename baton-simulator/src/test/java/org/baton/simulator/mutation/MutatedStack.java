@@ -74,8 +74,12 @@ final class MutatedStack implements AutoCloseable {
   }
 
   /** Returns the invariants that a seed shows to be broken. */
-  List<String> findBrokenInvariants(long seed, Search search) throws ReflectiveOperationException {
-    return runInCopy(SeedRunner.class, seed, search.name());
+  List<String> findBrokenInvariants(long seed, Search search) {
+    try {
+      return runInCopy(SeedRunner.class, seed, search.name());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the copy of SeedRunner cannot be created", e);
+    }
   }
 
   /** Applies a new instance of the copy of {@code runnerType}. */
