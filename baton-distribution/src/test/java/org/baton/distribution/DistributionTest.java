@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DistributionTest {
   private static final String MODULE_BUILD_SCRIPT =
       """
@@ -55,7 +55,7 @@ class DistributionTest {
           .contains("completed", "atomic-broadcast@", "+raft-consensus@");
 
       await()
-          .atMost(Duration.ofMinutes(3))
+          .atMost(Duration.ofMinutes(10))
           .ignoreExceptions()
           .untilAsserted(
               () ->

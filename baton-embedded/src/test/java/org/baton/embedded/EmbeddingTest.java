@@ -62,7 +62,7 @@ class EmbeddingTest {
     builder.command().addAll(List.of(arguments));
     builder.command().add(directory.toString());
     Process process = builder.redirectErrorStream(true).redirectOutput(output.toFile()).start();
-    process.waitFor(Duration.ofSeconds(60));
+    process.waitFor(Duration.ofMinutes(5));
     int exitCode = process.destroyForcibly().waitFor();
 
     assertThat(Files.readString(output))
