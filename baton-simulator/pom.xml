@@ -12,8 +12,8 @@
   <description>Runs the production stack on virtual time, and verifies modules.</description>
 
   <properties>
-    <!-- With its default thresholds, the optimizing compiler takes a third of the tests' CPU time. -->
-    <surefire.module.options>-XX:Tier4InvocationThreshold=100000 -XX:Tier4MinInvocationThreshold=12000 -XX:Tier4CompileThreshold=300000 -XX:Tier4BackEdgeThreshold=800000</surefire.module.options>
+    <!-- Each planted bug loads the whole stack again, which fills the default code cache. -->
+    <surefire.module.options>-XX:ReservedCodeCacheSize=512m</surefire.module.options>
     <!-- Its tests run in parallel threads instead. -->
     <surefire.fork.count>1</surefire.fork.count>
     <skipTests>${skip.simulator.tests}</skipTests>
