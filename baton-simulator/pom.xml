@@ -13,7 +13,8 @@
 
   <properties>
     <!-- Each planted bug loads the whole stack again, which fills the default code cache. -->
-    <surefire.module.options>-XX:ReservedCodeCacheSize=512m</surefire.module.options>
+    <surefire.module.options>-XX:ReservedCodeCacheSize=512m ${simulator.heap.option}</surefire.module.options>
+    <simulator.heap.option/>
     <!-- Its tests run in parallel threads instead. -->
     <surefire.fork.count>1</surefire.fork.count>
     <skipTests>${skip.simulator.tests}</skipTests>
