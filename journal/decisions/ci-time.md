@@ -68,7 +68,7 @@ ordinary tests, which need no real time, delayed the scenario runner, the comman
 | --- | --- |
 | All of the simulator's tests run in one JVM, beside the others, on half of the cores | They leave the chain, and share one warm-up. Two JVMs with a third of the cores each idled one third after the first had finished |
 | The tests on real time run in two jobs from 16 cores | More jobs would save little, and each adds contention |
-| The linters and the model check start with the build | Neither needs its output |
+| The linters and the model check start with the build | They took the first minute alone |
 | `module verify` and `simulate` are tested with the optimizing compiler, in a job of their own | `baton-cli` tests with C1 alone, for its member processes. `SimulatorCommandsTest` took 222 s that way, and 496 s in the failed run |
 | A planted bug's seeds run in parallel batches that grow by an eighth | One long search otherwise ends the job alone. The first failing seed is the same |
 

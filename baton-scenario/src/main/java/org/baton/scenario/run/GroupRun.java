@@ -34,8 +34,8 @@ import org.baton.scenario.workload.Workload;
 
 /** The life of one group: it forms, carries the load and the events, drains, and exits. */
 final class GroupRun {
-  /** Bounds the wait for the next member to join, not for the whole group. */
-  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(90);
+  /** Bounds the wait for the next member to warm up or join, not for the whole group. */
+  private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(5);
 
   private static final Duration FINISH_TIMEOUT = Duration.ofSeconds(10);
   private static final int START_CONCURRENCY =
