@@ -156,6 +156,10 @@ public final class Simulation {
         () -> members.stream().allMatch(member -> member.getProcess().isShutDown()),
         Duration.ofMinutes(1));
     cluster.runFor(Duration.ofMillis(50));
+    // The codec tasks of a starved process release their buffers only after its last turn.
+    cluster.runUntil(
+        () -> members.stream().allMatch(member -> member.getProcess().describeLeaks().isEmpty()),
+        Duration.ofMinutes(1));
     for (SimulatedMember member : members) {
       SimulatedProcess process = member.getProcess();
       if (!process.isShutDown()) {

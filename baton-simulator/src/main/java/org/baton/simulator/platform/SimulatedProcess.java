@@ -14,6 +14,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,7 @@ public final class SimulatedProcess implements Platform, Network {
   private static final long MAX_INBOX_BYTES = 16 << 20;
 
   /** What the real transport reads from one connection in one turn. */
-  private static final long MAX_BULK_BYTES_PER_TURN = 256 << 10;
+  private static final long MAX_CONNECTION_BYTES_PER_TURN = 256 << 10;
 
   /** As in the runtime. */
   private static final int MIN_OFFLOADED_BYTES = 32 << 10;
@@ -76,6 +77,11 @@ public final class SimulatedProcess implements Platform, Network {
   private @Nullable StackMember member;
   private ProcessCosts costs = ProcessCosts.NONE;
   private long inboxBytes;
+
+  /** With costs, what each control connection has delivered in this turn. */
+  private final Map<SimulatedProcess, Long> turnBytesBySource = new HashMap<>();
+
+  private boolean isInboxYielding;
   private long wakeupNanos = NEVER;
   private long alarmNanos = NEVER;
   private long alarmEventNanos = NEVER;
@@ -298,7 +304,7 @@ public final class SimulatedProcess implements Platform, Network {
         bulkInboxes.computeIfAbsent(frame.source(), _ -> new ArrayDeque<>()).add(frame);
         runProtocolLoop();
       } else {
-        handleNetworkEvent(() -> deliverFrame(frame));
+        handleNetworkEvent(() -> deliverControlFrame(frame));
       }
     }
   }
@@ -315,6 +321,14 @@ public final class SimulatedProcess implements Platform, Network {
     if (isListening()) {
       handleNetworkEvent(() -> requireNonNull(member).getReceiver().onPeerDown(peer));
     }
+  }
+
+  private void deliverControlFrame(Frame frame) {
+    deliverFrame(frame);
+    isInboxYielding =
+        world.hasCosts()
+            && turnBytesBySource.merge(frame.source(), (long) frame.getByteCount(), Long::sum)
+                >= MAX_CONNECTION_BYTES_PER_TURN;
   }
 
   private void deliverFrame(Frame frame) {
@@ -375,7 +389,9 @@ public final class SimulatedProcess implements Platform, Network {
     advanceThreadTo(costs.chargeWakeUp(getThreadNanos()));
     isInTurn = true;
     try {
-      for (int count = inbox.size(); count > 0 && !shutDown; count--) {
+      turnBytesBySource.clear();
+      isInboxYielding = false;
+      for (int count = inbox.size(); count > 0 && !shutDown && !isInboxYielding; count--) {
         inbox.remove().run();
       }
       readBulkFrames();
@@ -383,7 +399,7 @@ public final class SimulatedProcess implements Platform, Network {
       if (!shutDown) {
 
         long delayNanos = running.runOnce();
-        setAlarm(bulkInboxes.isEmpty() ? delayNanos : 0);
+        setAlarm(bulkInboxes.isEmpty() && !isInboxYielding ? delayNanos : 0);
       }
     } catch (AbandonedThreadError _) {
       Thread.interrupted();
@@ -398,7 +414,7 @@ public final class SimulatedProcess implements Platform, Network {
   private void readBulkFrames() {
     for (ArrayDeque<Frame> frames : List.copyOf(bulkInboxes.values())) {
       for (long byteCount = 0;
-          byteCount < MAX_BULK_BYTES_PER_TURN && !frames.isEmpty() && !shutDown; ) {
+          byteCount < MAX_CONNECTION_BYTES_PER_TURN && !frames.isEmpty() && !shutDown; ) {
         byteCount += frames.element().getByteCount();
         deliverFrame(frames.remove());
       }
