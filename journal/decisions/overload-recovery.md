@@ -78,8 +78,8 @@ In a benchmark of 300,000/s with 68 refusals, all were `BACKPRESSURE` between 0.
 | A takeover in an overload misses a goodput of 0.8 | The stall is 110 to 125 ms, and the second after it delivered 479,000 of about 750,000 messages |
 | A starved leader | 18 members, the leader's host at 30%: replaced after 0.8 s, at the full rate. The p99 limits were missed before the fault too |
 | `slow_hosts.json` has no verdict | A cut of 24 members did not carry its load before the fault, because other work had the cores. It evicted nobody |
-| Leaders change in an overload of 32 nodes | Overload seed 120, which swaps to `direct`, has four changes and a goodput of 30%. At commit cc573207 it also stalled for 4.9 s and refused sends with `NO_MAJORITY`. We did not find the cause, so other timing may only hide it |
-| A turn reads all control frames that have arrived | In overload seed 10, a host with 2.2% of its CPU time is evicted, and is told after 24 s. The simulator charges its long turn at the starved speed even after the fault. Level 1 does the same |
+| Leaders change in an overload of 32 nodes | Overload seed 120, which swaps to `direct`, has four changes and a goodput of 30%. At commit cc573207 it also stalled for 4.9 s and refused sends with `NO_MAJORITY`. The cause was [H84](../bugs/flow/H84-overload-seed-120.md). The goodput is still missed |
+| A turn reads all control frames that have arrived | In overload seed 10, a host with 2.2% of its CPU time is evicted, and was told after 24 s. The simulator had no bound on those frames, unlike the transport, and charges a turn at the starved speed even after the fault. With the transport's 256 KiB per connection, the notice takes 2 s. The host is still evicted: that many small frames take seconds at its speed. A first try with 16 KiB did not prevent that, but there one full connection ended the reads of all |
 
 ## The count of flow controls
 

@@ -30,4 +30,7 @@ Each row applies its changes only from 16.0 s on, so all runs are equal until th
 **Rejected.** Counting each voter without a report at the last share would give a stopped voter a share for ever. Deleting the reroutes, which [gained nothing](../../decisions/leaves.md) at 40 nodes,
 would leave the subtree of a slow top relay to repair, which has not been measured in a large tree.
 
+The same run of all tests had found a crashed leader removed late at a round trip of 600 ms (O1). That depends on the moment of the crash: twelve moments took 4.75 to 5.76 s, and three missed the 5 s.
+Its expected failure now tries thirty.
+
 A script with 16 equal hosts, a burst and a paused leader did not reproduce the collapse: its window was 2.5 MB. The seed still misses its goodput and its quiet sender's latency (O10).

@@ -35,6 +35,31 @@ Keeping only the bytes free for the copy failed the script: they were in two pie
 stopped members resumed: they pinned 40% of the log, and the rest could not hold the node's own 306 KB, their copy and the next slot. That seed passes since the limit's update, but nothing frees such a log, so H81 stays open. The log is still freed only from its start.
 Freeing single chunks would end all copies, but readers find records through an unbroken chain of segments.
 
+**Fragmentation.** Seed 36 failed again after unrelated changes. A map of the chunks showed that space was not the problem: 1,130,496 of 1,441,792 bytes were free, but four pins
+left no 18 consecutive chunks for the next block. The other node that the majority needed had 31 in a row, of which 18 were kept for a copy, and needed 24.
+
+| Option | Result |
+| --- | --- |
+| Prefer the highest chunks for small records, so that pins cluster | Not built. It makes the stall rarer, and a pin can still fall anywhere |
+| Map scattered chunks to consecutive addresses in each reader | Not built. It needs a system call per block and member, and has no equivalent in the simulator |
+| Split the record over any free chunks, and let each reader copy it | Chosen. It happens only where the record was refused before. The space for a copy is now a count of chunks, which deleted the search for a consecutive reserve |
+
+Each part starts with the address of the next. Finding the parts by their tags would need no header, but a deposed writer can give another chunk the same tag.
+The headers count in the record's size, or the last chunk could lie outside the pin of a reader. `NodeMemoryTest.recordIsSplitOverFreeChunksThatAreNotConsecutive` covers both.
+
+With that, seed 20 ended three delegates. The copy of a block had taken the last free chunk, so the records of the slots before it could not be copied, and 1.2 MB of dead records stayed.
+Those copies now use the reserve if they take at most a quarter of it. The seed then passed; it has no script.
+
+| `--gaps` seeds | Stalls or failed delegates | Pinned part of the log that the majority waits for |
+| --- | --- | --- |
+| 1 to 57, before | 36, 51, 57 | Seed 36: 16% |
+| 1 to 100, after | 19, 57 | 74% and 84% |
+
+The two samples are too small to give a rate. Seed 5 misses a removal's deadline by 0.7 s in both, under pauses and a partition, with logs that are almost empty.
+
+In the remaining seeds the free space is really gone. The seed 5869 of the [review](../../decisions/review-of-level-2.md) is a third one: two of six members have crashed, and a node that the majority needs has half of its log pinned
+and the rest full of blocks that wait for an archive. No recovery may drop the next slot, because the crashed members may have voted for it. Only more memory would help, and the log has a fixed size.
+
 Archive seed 5100163 of commit 8de5514c was not examined.
 
 After the first four fixes, `--gaps` seeds 60 to 140 all passed. The other seeds keep their smallest log of 2 MiB: from 256 KiB, archive seed 104 still ended two members, one at a single record of 30 KB, which is a tenth of such a log.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
@@ -28,12 +29,13 @@ final class LongRoundTripTest {
     runScript(400, cluster -> assertRemovedInTime(cluster, Scripts.getLeader(cluster)));
   }
 
+  /** The time depends on the moment of the crash, so one run would pass or fail by chance. */
   @Test
   @KnownIssue(
       value = "O1: a crashed leader is removed late at a round trip of 600 ms",
       failure = "timeout of PT5S for: removal of the crashed member")
   void removesACrashedLeaderWithin5SecondsAtALongerRoundTrip() {
-    runScript(600, cluster -> assertRemovedInTime(cluster, Scripts.getLeader(cluster)));
+    LongStream.rangeClosed(1, 30).forEach(seed -> assertLeaderRemovedInTime(seed, 600));
   }
 
   @Test
@@ -45,9 +47,13 @@ final class LongRoundTripTest {
   @ParameterizedTest
   @ValueSource(longs = {4, 5, 9, 15})
   void removesACrashedLeaderWhoseLastDecisionArrivesLate(long seed) {
+    assertLeaderRemovedInTime(seed, 400);
+  }
+
+  private static void assertLeaderRemovedInTime(long seed, int roundTripMillis) {
     runScript(
         seed,
-        400,
+        roundTripMillis,
         cluster -> {
           cluster.runFor(Duration.ofMillis(37 * (seed - 1)));
           assertRemovedInTime(cluster, Scripts.getLeader(cluster));

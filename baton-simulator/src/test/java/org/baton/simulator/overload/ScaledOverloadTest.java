@@ -18,8 +18,6 @@ final class ScaledOverloadTest {
   private static final int MEMBERS_PER_HOST = 3;
   private static final int MESSAGES_PER_SECOND = 30_000;
   private static final int SLOW_HOST_SEED_COUNT = 9;
-  private static final String LOW_GOODPUT =
-      "O46: the goodput is below 70% after a slow link has recovered";
   private static final Incident BURST = new Incident.Burst(2000, 3000, 200_000);
   private static final Incident SLOW_HOST =
       new Incident.SlowHost(2000, 4000, 4, Incident.Resource.LINK, 0.1);
@@ -52,23 +50,12 @@ final class ScaledOverloadTest {
   @Test
   @Tag("search")
   @KnownIssue(
-      value = LOW_GOODPUT,
-      failure = "Expecting .* but found these extra elements:\\s+\\[\"goodput\"\\]")
+      value = "O46: the goodput is below 70% after a slow link has recovered",
+      failure = "Expecting empty but was: \\[(goodput: with a backlog, [^,]*(, )?)+\\]")
   void burstBesideASlowHostKeepsItsGoodput() {
-    assertThat(listViolations(6, BURST, SLOW_HOST))
-        .extracting(Violation::check)
-        .isSubsetOf("quiet_sender_latency");
-  }
-
-  @Test
-  @Tag("search")
-  @KnownIssue(
-      value = LOW_GOODPUT,
-      failure = "Expecting size of: .* to be less than or equal to 4 but was [5-9]")
-  void burstBesideASlowHostKeepsItsGoodputWithTheMedianSeed() {
-    assertThat(listSlowHostViolations())
-        .filteredOn(it -> it.check().equals("goodput"))
-        .hasSizeLessThanOrEqualTo(SLOW_HOST_SEED_COUNT / 2);
+    assertThat(
+            listSlowHostViolations().stream().filter(it -> it.check().equals("goodput")).toList())
+        .isEmpty();
   }
 
   @Test
