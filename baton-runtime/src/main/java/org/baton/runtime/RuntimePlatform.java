@@ -38,6 +38,9 @@ final class RuntimePlatform implements Platform {
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
 
+  /** A wake-up and a reading of the log. See journal/decisions/slot-rate.md. */
+  private static final long FOLLOWER_COST_NANOS = 70_000;
+
   /** bin/member-options sets the property. */
   static final int MEMBERS_PER_CORE = Math.max(Integer.getInteger("baton.membersPerCore", 1), 1);
 
@@ -143,6 +146,11 @@ final class RuntimePlatform implements Platform {
   @Override
   public int getMembersPerCore() {
     return MEMBERS_PER_CORE;
+  }
+
+  @Override
+  public long getFollowerCostNanos() {
+    return FOLLOWER_COST_NANOS;
   }
 
   @Override

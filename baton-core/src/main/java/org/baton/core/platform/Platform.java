@@ -40,6 +40,11 @@ public interface Platform {
     return 1;
   }
 
+  /** Returns the CPU time that a slot costs each follower, without its messages' callbacks. */
+  default long getFollowerCostNanos() {
+    return 0;
+  }
+
   /** Returns the time after which the loops of one turn of the protocol thread stop. */
   default long getTurnBudgetNanos() {
     return TimingConfig.DEFAULT.getTickIntervalNanos() / 2;

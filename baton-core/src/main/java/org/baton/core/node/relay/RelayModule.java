@@ -47,6 +47,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
   private final NodeMembers members;
   private final Channel<RelayMessage> channel;
   private final RelayTimeout timeout;
+  private final long followerCostNanos;
   private final SlotCost cost = new SlotCost();
   private final ProposalPacer pacer;
   private final VoteReporter voteReporter;
@@ -71,6 +72,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     this.links = context.require(Links.SERVICE);
     this.channel = new Channel<>(context, ChannelIds.RELAY, RelayMessage.class, this::onMessage);
     this.timeout = new RelayTimeout(context, local.config().batchInterval());
+    this.followerCostNanos = local.platform().getFollowerCostNanos();
     this.pacer = new ProposalPacer(context, local, cost);
     this.voteReporter = new VoteReporter(context, self);
     this.decisionSender = new DecisionSender(context);
@@ -129,7 +131,8 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     if (source.equals(self)) {
       proposer = self;
       lastProposedIndex = slotIndex;
-      cost.recordProposal(members.getWakeUpNanos());
+      int followerCount = members.listMemberIds().size() - 1;
+      cost.recordProposal(followerCount * followerCostNanos, members.getWakeUpNanos());
       log.sendSlot(slotIndex, getGroups().getDirectMembers(), false);
       log.sendSlot(slotIndex, getGroups().getRelays(), true);
       trackSentSlot(slotIndex, getGroups().getProposerChildren(), getGroups().getRelays());

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /**
  * Measures for how long a slot occupies the proposer's protocol thread, which is the busiest one,
  * or the cores that its followers share. Both are elapsed times, so they include waits for a core.
+ * The first also includes half of the CPU time of its followers, who run in parallel.
  */
 final class SlotCost {
   /** A slot, a vote and a decision each take a system call. */
@@ -41,10 +42,13 @@ final class SlotCost {
     isSlotTurn = false;
   }
 
-  /** The median follower waits {@code wakeUpDelayNanos}, for half of the followers' work. */
-  void recordProposal(long wakeUpDelayNanos) {
+  /**
+   * The slot costs all followers {@code followerCpuNanos}. The median one waits {@code
+   * wakeUpDelayNanos}, for half of the work of those that share its core.
+   */
+  void recordProposal(long followerCpuNanos, long wakeUpDelayNanos) {
     wakeUpNanos = updateEstimate(wakeUpNanos, 2 * wakeUpDelayNanos);
-    threadNanos = updateEstimate(threadNanos, slotThreadNanos);
+    threadNanos = updateEstimate(threadNanos, slotThreadNanos + followerCpuNanos / 2);
     slotThreadNanos = 0;
     markSlotTurn();
   }

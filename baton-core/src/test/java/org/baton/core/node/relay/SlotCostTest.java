@@ -36,6 +36,16 @@ final class SlotCostTest {
   }
 
   @Test
+  void halfOfTheCpuTimeOfTheFollowersAddsToTheTurns() {
+    for (int count = 0; count < 200; count++) {
+      cost.recordProposal(4 * MILLISECOND, 0);
+      cost.recordTurn(MILLISECOND);
+    }
+
+    assertThat(cost.getNanos()).isEqualTo(3 * MILLISECOND);
+  }
+
+  @Test
   void starvedProposerHasABoundedCost() {
     recordSlots(500, 1000 * MILLISECOND, 0);
 
@@ -45,7 +55,7 @@ final class SlotCostTest {
   /** Each slot is followed by a long turn of other work. */
   private void recordSlots(int slotCount, long turnNanos, long wakeUpNanos) {
     for (int count = 0; count < slotCount; count++) {
-      cost.recordProposal(wakeUpNanos);
+      cost.recordProposal(0, wakeUpNanos);
       cost.recordTurn(turnNanos);
       cost.recordTurn(100 * MILLISECOND);
     }
