@@ -73,8 +73,8 @@ public final class MemberSlot {
   }
 
   /**
-   * Returns how long the member took to read the log after the last wake-up that it has answered. A
-   * paused member thus keeps its usual value.
+   * Returns how long the member takes to read the log after a wake-up, as of its last {@link
+   * NodeMemory#answerWakeUp}. A paused member thus keeps its usual value.
    */
   public long getWakeUpDelayNanos() {
     return get(Layout.WAKE_UP_DELAY);

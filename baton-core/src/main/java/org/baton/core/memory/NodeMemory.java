@@ -169,10 +169,16 @@ public final class NodeMemory implements AutoCloseable {
     return self.isWakeUpPending();
   }
 
-  /** Precedes a reading of the log. */
-  public synchronized void answerWakeUp() {
+  /**
+   * Precedes a reading of the log. During callbacks the node thread answers, whose higher priority
+   * would hide their wait for a shared core. So that answer lowers the delay by at most one part in
+   * {@code membersPerCore}. See journal/decisions/slot-rate.md.
+   */
+  public synchronized void answerWakeUp(int membersPerCore) {
     if (!closed && self.isWakeUpPending()) {
-      self.set(Layout.WAKE_UP_DELAY, self.getPendingWakeUpNanos());
+      long lastNanos = self.get(Layout.IS_DELIVERING) == 0 ? 0 : self.getWakeUpDelayNanos();
+      long minNanos = lastNanos - lastNanos / membersPerCore;
+      self.set(Layout.WAKE_UP_DELAY, Math.max(self.getPendingWakeUpNanos(), minNanos));
       self.set(Layout.WAKE_UP_TIME, 0);
     }
   }

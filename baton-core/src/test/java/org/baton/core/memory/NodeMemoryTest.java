@@ -30,7 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NodeMemoryTest {
   private static final int CHUNK_BYTES = 1024;
 
-  private final InProcessNode node = new InProcessNode(CHUNK_BYTES, null, () -> 0);
+  private final AtomicLong hostNanos = new AtomicLong(1);
+  private final InProcessNode node = new InProcessNode(CHUNK_BYTES, null, hostNanos::get);
   private final NodeMemory first = attach(1);
   private final NodeMemory second = attach(2);
   private final LogWriter writer = requireNonNull(first.tryTakeOver(0));
@@ -70,6 +71,25 @@ class NodeMemoryTest {
     reader.close();
     appendAndTruncate(successor, 1000);
     assertThat(readTypes(writer)).containsExactly(2, 4);
+  }
+
+  @Test
+  void promptAnswersDuringCallbacksOnASharedCoreLowerTheWakeUpDelayGradually() {
+    answerWakeUpAfter(16_000, 16);
+    second.setDelivering(true);
+
+    assertThat(answerWakeUpAfter(100, 16)).isEqualTo(15_000);
+    assertThat(answerWakeUpAfter(20_000, 16)).isEqualTo(20_000);
+    assertThat(answerWakeUpAfter(5000, 1)).isEqualTo(5000);
+    second.setDelivering(false);
+    assertThat(answerWakeUpAfter(100, 16)).isEqualTo(100);
+  }
+
+  private long answerWakeUpAfter(long delayNanos, int membersPerCore) {
+    writer.wakeFollowers();
+    hostNanos.addAndGet(delayNanos);
+    second.answerWakeUp(membersPerCore);
+    return second.getOwnSlot().getWakeUpDelayNanos();
   }
 
   @Test

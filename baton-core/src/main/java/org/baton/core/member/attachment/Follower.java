@@ -173,7 +173,7 @@ public final class Follower {
 
   /** Returns the time until it must run again. */
   private long readLog() {
-    memory.answerWakeUp();
+    memory.answerWakeUp(platform.getMembersPerCore());
     fetchRecords();
     if (suspended) {
       return POLL_INTERVAL_NANOS;
