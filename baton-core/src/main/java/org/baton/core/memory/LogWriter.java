@@ -280,7 +280,8 @@ public final class LogWriter extends LogView {
   }
 
   private boolean tryAppendSplit(long header, Reserve reserve, Consumer<ByteBuffer> body) {
-    int chunkCount = SplitRecord.countChunks((int) header, region.getChunkBytes());
+    int bodyBytes = (int) header;
+    int chunkCount = SplitRecord.countChunks(bodyBytes, region.getChunkBytes());
     int[] chunkIndexes =
         allocator.claim(chunkCount, false, getEnd() - SEGMENT_HEADER_BYTES, getLogStart(), reserve);
     if (chunkIndexes.length == 0) {
