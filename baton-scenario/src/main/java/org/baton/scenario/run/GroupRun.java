@@ -109,16 +109,19 @@ final class GroupRun {
 
   /** Returns the initial members, then a spare process for each index that may start later. */
   private List<Group.Spare> listSpares(int indexCount, MemberLauncher launcher) {
+    List<Action> actions = scenario.events().stream().map(Event::action).toList();
+    boolean hasDowngrade = actions.contains(new Action.Upgrade(Action.Build.OLD));
     boolean hasRestart =
-        scenario.events().stream().anyMatch(event -> event.action() instanceof Action.Restart);
-    boolean hasUpgrade =
-        scenario.events().stream().anyMatch(event -> event.action() instanceof Action.Upgrade);
+        hasDowngrade || actions.stream().anyMatch(Action.Restart.class::isInstance);
+    boolean hasUpgrade = actions.contains(new Action.Upgrade(Action.Build.NEW));
     List<Group.Spare> spares =
         new ArrayList<>(listLocalSpares(0, scenario.members(), Action.Build.OLD));
     if (workload.needsWarmUp() && !launcher.isCrowded()) {
       spares.addAll(
           listLocalSpares(hasRestart ? 0 : scenario.members(), indexCount, Action.Build.OLD));
       spares.addAll(listLocalSpares(0, hasUpgrade ? indexCount : 0, Action.Build.NEW));
+      // A host that has gone back is upgraded a second time.
+      spares.addAll(listLocalSpares(0, hasDowngrade ? indexCount : 0, Action.Build.NEW));
     }
     return spares;
   }
