@@ -15,11 +15,14 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import org.baton.core.memory.LogReader;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.memory.NodeRegion;
+import org.baton.core.memory.PinnedRecords;
+import org.baton.core.memory.Reserve;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -69,6 +72,35 @@ class NodeDirectoryTest {
     assertThat(writable.address() % NodeFile.HUGE_PAGE_BYTES).isEqualTo(offset);
     assertThat(readable.address() % NodeFile.HUGE_PAGE_BYTES).isEqualTo(offset + 4096);
     file.close();
+  }
+
+  @Test
+  void recordIsSplitOverTheOnlyTwoFreeChunks() {
+    NodeMemory first = addMember().createNode();
+    NodeMemory second = addMember().attachToNode(1).orElseThrow();
+    LogWriter writer = requireNonNull(first.tryTakeOver(0));
+    int chunkBytes = first.getChunkBytes();
+    while (writer.measureSpace().freeBytes() > 0) {
+      writer.append(1, chunkBytes - 24, _ -> {});
+    }
+    writer.commit();
+    List<PinnedRecords> pins =
+        List.of(
+            requireNonNull(first.tryPinRecords(0, chunkBytes / 2)),
+            requireNonNull(second.tryPinRecords(5L * chunkBytes / 2, 5L * chunkBytes / 2 + 8)),
+            requireNonNull(second.tryPinRecords(9L * chunkBytes / 2, writer.getEnd())));
+    writer.truncate(writer.getEnd());
+    writer.commit();
+    assertThat(writer.measureSpace().freeBytes()).isEqualTo(2L * chunkBytes);
+    byte[] body = new byte[1_500_001];
+    new Random(1).nextBytes(body);
+
+    long position = writer.tryAppend(2, body.length, Reserve.NONE, buffer -> buffer.put(body));
+
+    assertThat(writer.read(position)).isEqualTo(ByteBuffer.wrap(body));
+    assertThat(writer.read(position).isDirect()).isTrue();
+    pins.forEach(PinnedRecords::close);
+    writer.close();
   }
 
   @Test
