@@ -11,6 +11,7 @@ import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.baton.api.ModuleKind;
@@ -20,7 +21,9 @@ import org.baton.api.Refusal;
 import org.baton.core.member.diagnostics.Stall;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.schedule.RandomRun;
 import org.junit.jupiter.api.Test;
@@ -118,6 +121,27 @@ final class SoleVoterTest {
 
           assertThat(last.send(new byte[16])).isPositive();
         });
+  }
+
+  @Test
+  void joinerDoesNotWarnOfTheFoundersMissingSecondCopy() {
+    List<String> traceLines = new ArrayList<>();
+    List<Peer> founders = new ArrayList<>();
+
+    Outcome outcome =
+        new Simulation(1, ONE_FOUNDER, traceLines::add)
+            .run(
+                cluster -> {
+                  founders.add(cluster.getMembers().getFirst().getSelf());
+                  awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
+                });
+
+    assertThat(outcome.violations()).isEmpty();
+    assertThat(traceLines)
+        .filteredOn(line -> line.contains("refuses sends until a second member joins"))
+        .singleElement()
+        .asString()
+        .contains(founders.getFirst() + " refuses");
   }
 
   @Test

@@ -299,7 +299,9 @@ public final class StreamConsumer {
       roster = next.createMemberRoster(self);
       node = next.membership().findNode(nodeId).orElse(node);
     }
-    if (next.lacksSecondCopy() && (state == null || !state.lacksSecondCopy())) {
+    if (next.lacksSecondCopy()
+        && (state == null || !state.lacksSecondCopy())
+        && next.membership().voters().contains(self)) {
       LOG.warn(
           "{} refuses sends until a second member joins, because a message needs two disks unless archiveMembers is 1",
           self);
