@@ -27,6 +27,7 @@
         <include>NOTICE</include>
       </includes>
       <excludes>
+        <exclude>bin/build-level</exclude>
         <exclude>bin/build.sh</exclude>
         <exclude>bin/package</exclude>
         <exclude>bin/record-level</exclude>
