@@ -43,23 +43,27 @@ A force used to allow one copy until a second member joined. That is the same lo
 
 ## The reproduction scripts
 
-The scripts that showed these bugs were written for 0.3.0, and run on this release with these edits. All are model-written. [This patch](founding-authorization.patch) has the edits that the cases of losses, second groups, wrong answers and restarts need.
+The scripts that showed these bugs were written for 0.3.0, and run on this release with these edits. All are model-written. [This patch](founding-authorization.patch) has every edit, and this table lists them.
 
 | Where | Edit |
 | --- | --- |
 | New `founding_step.py` | `add_founding_step(command, scratch_directory)` runs `baton authorize-founding` before the first start of a `member --found` command, once for each directory, with the command's own launcher and prefix. It skips a founder with a data directory and a seed other than its `--bind`, and a release without the subcommand. A memory-only founder gets `--founding-directory` under the scratch directory |
 | Each `field_`, `operator_`, `restart_`, `socket_` and `swap_harness.py` | Imports it, and passes the daemon's command through it. Those with a sending client call `member.discard_refused` for each `Refused` |
+| `operator_harness.py` of `operator/` and `storage/` | Talks to a daemon of 0.1.0 with that release's Python client (`load_client`), because the two releases share no socket version |
 | Each Java gateway, and the one in `cluster_harness.py` | `Baton.found(` becomes `org.baton.runtime.BatonRuntime.foundTemporaryGroup(`, which founds as 0.3.0 did |
 | `run` | Exports `BATON_ALLOW_VOLATILE_DATA_DIRECTORY=true`, because full disks are tmpfs mounts, and `PROMTOOL` |
 | `seedless_founder_forms_second_group` (L26) | Runs the example's `--init` first. A repeated founder that exits passes only if it names `authorize-founding`, and the others still accept an order |
-| `founder_loses_only_copy` (L27) | If the lone founder accepts nothing for 15 s, it must have refused sends and logged "two disks". Three members must then accept, with equal ledgers |
+| `founder_loses_only_copy` (L27) | If the lone founder accepts nothing for 15 s after its first view, it must have refused sends and logged "two disks". Three members must then accept, with equal ledgers |
 | `known_03_old_copy_restarts_alone` (L14) | Waits for the lone founder's view instead of its first acceptance |
-| `known_20_emptied_directory_blocks_restart` (L13) | A wait passes if the log names the force, and no restart has happened |
+| `known_20_emptied_directory_blocks_restart` (L13) | A wait passes if the log names the force, and no restart has happened. The control's view of one is unsealed, so it waits too. There, a force must then recover the highest delivered index, and the history is verified as before |
+| `never_delivered_is_delivered_after_restart` (L2) | Reads the archives' ends with `--unconfirmed`, and discards refusals. Both rows of `cases.tsv` use the script's own `--disk-fault`. Its default trigger needs votes that only the leader hears, but [up to five nodes all count them](one-round.md): one archive was longer than the others in 0 of 13 tries |
+| `completed_swap_loses_jar` (L8) | Finds the leader in the founder's log. The last joiner's log lacks a change of the leader before its entry. It pauses the leader up to 20 times, not 6, to get one that is no archive, since its successors were archives too in one run |
+| `joiner_reports_unsynced_index_as_durable` (W5) | Also starts the fourth member if the restart names it as the only missing archive. It may have been about to replace a failed one |
 | `python_send_before_refused_is_handled` (W18) | If the early send raises `UnhandledRefusalError`, it follows the handling of the events. The verdict is unchanged |
 | `case_81_large_messages_beside_small` (O42) | Clears the refusals before its baseline, because the founder refuses sends while it is alone |
-| `InterruptingGateway` (H6), `swap_in_first_view_deadlocks` (H13), `close_on_interrupted_thread` (O7) | Their only member sends or restarts alone, so it sets `archiveMembers(1)`. `ApiGateway` does that with `-DoneArchive=true` |
-| `stale_bookmark_skips_messages` (L7) | Finds the rebuilt archive by `*_000000002[m-]*.snapshot`, and the copied segment by its first index |
-| `stale_load_failure` (W3) | The group is memory-only, and 4 MiB are freed before each restart. No verdict unless each restarted member logs `cannot load release1` |
+| `InterruptingGateway` and `slow_snapshot_blocks_restart` (H6), `swap_in_first_view_deadlocks` (H13), `close_on_interrupted_thread` (O7) | Their only member sends or restarts alone, so it sets `archiveMembers(1)`. `ApiGateway` and `EmbeddedMembers` do that with `-DoneArchive=true` |
+| `last_leave_never_ends` (H7) | Its two members have the `host` `localhost`, through `-Dhost`. On one routable host, each of its restarts would need a force |
+| `socket_slow_snapshot_evicts_donors`, `socket_slow_restore_never_joins` (H11) | Their senders discard refusals, which the lone founder returns |
+| `stale_bookmark_skips_messages` (L7) | Finds the rebuilt archive by `*_000000002[m-]*.snapshot`, and stops reading a segment at its preallocated zeros. It logs the directory |
+| `stale_load_failure` (W3) | The group is memory-only, and each restarted member has a file system of its own with 4 MiB free. In a shared one, the first member's repeated load took the space that the second needed to start. No verdict unless each restarted member logs `cannot load release1` |
 | `full_disk_raises_no_alert` (W6) | Snapshots have 1 MiB of padding, and 512 KiB stay free |
-
-`joiner_reports_unsynced_index_as_durable` (W5) gave a verdict without an edit.
