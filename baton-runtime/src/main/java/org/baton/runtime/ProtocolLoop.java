@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The protocol thread: it waits for I/O, tasks or an alarm, and then runs the stack. There is no
- * separate I/O thread, and a task wakes the thread with a system call only while it sleeps. Within
- * its {@link PollingBudget}, it polls before it sleeps.
+ * separate I/O thread, and a task wakes the thread with a system call only while it sleeps.
  */
 final class ProtocolLoop implements Executor {
   /** Bounds the tasks between two polls, so that a stream of tasks cannot starve the network. */
@@ -21,17 +20,15 @@ final class ProtocolLoop implements Executor {
 
   private final TcpNetwork network;
   private final CodecExecutor codecs;
-  private final PollingBudget budget;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean waiting = new AtomicBoolean();
 
   private volatile @Nullable NodeMemory signalSource;
   private volatile boolean stopped;
 
-  ProtocolLoop(TcpNetwork network, CodecExecutor codecs, PollingBudget budget) {
+  ProtocolLoop(TcpNetwork network, CodecExecutor codecs) {
     this.network = network;
     this.codecs = codecs;
-    this.budget = budget;
   }
 
   /** See {@link org.baton.core.platform.Platform#watchSignals}. */
@@ -94,28 +91,18 @@ final class ProtocolLoop implements Executor {
   }
 
   /** Polls the network at least once, and returns when a turn is due. */
-  @SuppressWarnings("ThreadPriorityCheck") // A thread that was woken on this CPU must not wait.
   private void awaitEvent(long timeoutNanos) {
     long startNanos = System.nanoTime();
-    long pollNanos = budget.getPollNanos();
     long elapsedNanos = 0;
     long codecDelayNanos = codecs.getDelayNanos(startNanos);
     while (true) {
-      boolean isPolling = elapsedNanos < pollNanos;
-      boolean hasEvent =
-          isPolling
-              ? network.poll(0)
-              : sleep(Math.min(codecDelayNanos, timeoutNanos - elapsedNanos));
+      boolean hasEvent = sleep(Math.min(codecDelayNanos, timeoutNanos - elapsedNanos));
       elapsedNanos = System.nanoTime() - startNanos;
       if (hasEvent || elapsedNanos >= timeoutNanos || hasRequest()) {
-        break;
+        return;
       }
       codecDelayNanos = codecs.runOverdueTask(startNanos + elapsedNanos);
-      if (isPolling) {
-        Thread.yield();
-      }
     }
-    budget.recordPoll(Math.min(elapsedNanos, pollNanos));
   }
 
   private boolean sleep(long timeoutNanos) {

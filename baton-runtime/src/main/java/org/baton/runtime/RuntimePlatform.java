@@ -54,7 +54,6 @@ final class RuntimePlatform implements Platform {
   private final ResultExecutor resultExecutor;
   private final ThreadPoolExecutor backgroundExecutor;
   private final CodecExecutor codecExecutor;
-  private final PollingBudget pollingBudget;
   private final ThreadPriorities priorities = new ThreadPriorities();
 
   RuntimePlatform(
@@ -98,8 +97,7 @@ final class RuntimePlatform implements Platform {
         new CodecExecutor(
             createThreadBuilder("codec", self).daemon().factory(),
             Runtime.getRuntime().availableProcessors());
-    pollingBudget = new PollingBudget(backgroundExecutor, PollingBudget::measureHostLoad);
-    protocolLoop = new ProtocolLoop(network, codecExecutor, pollingBudget);
+    protocolLoop = new ProtocolLoop(network, codecExecutor);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // A thread would inherit the priority of its creator.
@@ -161,11 +159,6 @@ final class RuntimePlatform implements Platform {
   @Override
   public void watchSignals(@Nullable NodeMemory memory) {
     protocolLoop.setSignalSource(memory);
-  }
-
-  @Override
-  public void recordNodeDeliveries(long deliveryCount) {
-    pollingBudget.recordDeliveries(deliveryCount);
   }
 
   @Override

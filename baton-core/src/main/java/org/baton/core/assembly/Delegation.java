@@ -113,7 +113,6 @@ final class Delegation {
       return;
     }
     long startNanos = local.platform().nanoTime();
-    long previousIndex = consumer.getExecutedPosition().lastIndex();
     List<StreamRecord> records = current.node().runOnce();
     NodeLog log = current.log();
     if (!log.commit()) {
@@ -126,11 +125,6 @@ final class Delegation {
       current.follower().get().consumeOwnRecords(records, log.getWriter().getState(), startNanos);
     } else {
       records.forEach(record -> consumer.accept(record, startNanos));
-    }
-    Node node = consumer.findNode();
-    long messageCount = consumer.getExecutedPosition().lastIndex() - previousIndex;
-    if (node != null && messageCount > 0) {
-      local.platform().recordNodeDeliveries(messageCount * node.voterIds().size());
     }
     if (current.node().isResignationDue()) {
       LOG.warn("{} resigns as the delegate, because a module has failed on it", local.self());

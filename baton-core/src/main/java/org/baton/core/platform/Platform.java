@@ -66,9 +66,6 @@ public interface Platform {
   /** Tells whether this member is its node's delegate, whose threads other members wait for. */
   default void setDelegate(boolean isDelegate) {}
 
-  /** The node of this delegate has published messages, counted once for each of its members. */
-  default void recordNodeDeliveries(long deliveryCount) {}
-
   /**
    * Lets the protocol thread, which calls this, watch for its followers' signals while it is awake.
    * Null ends that. See {@link NodeMemory#setPolling}.
