@@ -1,5 +1,7 @@
 # A delegate polls, within a budget
 
+Polling [was removed later](slot-rate.md#polling-is-removed).
+
 ## Problem
 
 A message needs about eight turns of protocol threads. A thread that sleeps between them pays for a wake-up each time, and so does its waker.

@@ -11,7 +11,8 @@ Single runs of that file's workload on a shared machine, with 300,000 FIX messag
 | --- | --- | --- |
 | 96, 8, 6 | 256 MiB | No stall: 83,000/s through six swaps and the leader's crash. Nobody read the history |
 | 100, 5, 5 | 64 MiB, by a changed constant | **0/s for 8 s,** and under 11,000/s for 4 s more. 13 members logged "no member that may hold them answers". Later one host saw a crash's removal after over 5 s |
-| The same, with both fixes | 64 MiB | Not measured. In two attempts the hypervisor took over 40% of the time, and the processes did not start within the time that we had |
+| The same, with both fixes and the [longer interval](../../decisions/slot-rate.md) | 64 MiB | No stall, with 13% steal time or more: 5,000 to 42,000/s in the first 20 s, and 13,000 to 68,000/s in the next 29, through six swaps and the leader's crash. Nobody read the history. The invariants were not checked |
+| The file itself on 32 idle CPUs, with both fixes | 256 MiB | No stall: 231,000/s, and at least 122,000/s in every 2 s. Every invariant held, and nobody was evicted |
 
 In the second run, 98 of 99 members read the history at some time. In the stall, the followers' protocol threads took 2.24 of 4.9 cores, and their callbacks 0.23.
 
@@ -30,6 +31,7 @@ Its queue of 16 reads then outlasted the timeout of 5 s, so every read ran for a
 | After | 100 | 60 | 20 | 10 |
 
 **Tests.** `ExportBudgetTest`, and `LogOverrunTest.overrunMemberThatSharesItsCoreRarelyWakesAndCatchesUp`. Each fails without its fix.
+In `DenseHostTest`, twelve members share each simulated core, and most fall back to the history. It also passed with the former polls, at a rate that was about a tenth lower, because the simulator has no thread priorities.
 
 ## Wrong guess
 
@@ -39,4 +41,4 @@ and the slowest up to 8 s. In the simulator, 24 members with equally noisy callb
 ## Open
 
 The pace still leaves the slowest third behind when all members share the same cores, although that frees no CPU time. The leader cannot tell them from slow applications, for which the guarantees promise that nobody waits.
-We did not find out why nearly all members were overrun within the first 3 s of the second run. The run of 400 members has not been repeated.
+We did not find out why nearly all members were overrun within the first 3 s of the second run. No real run since the fixes is known to have had most members read the history.
