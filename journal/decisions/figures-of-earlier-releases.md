@@ -180,3 +180,47 @@ With three archive members on one disk of an idle 32-core machine, p99 was 10 to
 | --- | --- | --- |
 | `baton status`, in total | 0.54 to 0.68 s; 1.1 to 1.7 s until its [cache](../../docs/installation.md#the-start-up-cache) exists | 12 calls from an eight-core machine, during the run on 400 machines |
 | Largest latency at another member during a graceful leave | 10 to 20 ms; 30 to 74 ms if the leader leaves | A small local group ([member-daemon](member-daemon.md)) under light load |
+
+## The local socket and the monitor
+
+These were on the manual's pages of the local socket and of monitoring.
+
+### The Python client, in release 0.1.0
+
+The Python figures are of protocol version 1: ranges of three runs on 20 cores of a 32-core virtual machine whose other cores were busy. Payloads are
+random, so the compression ratio is 1.
+
+`python3 clients/python/benchmark.py round-trip` runs three daemons on one host, with TLS and archives.
+One Python client sends, and all three check every byte. The rate has up to 8 MiB or 10,000 messages in
+flight. The latency, from the send to its delivery at the sender, has one.
+
+| Payload | Messages/s | MB/s | p50 latency, ms | p99 latency, ms |
+| --- | --- | --- | --- | --- |
+| 200 B | 170,000 to 176,000 | 34 to 35 | 0.95 to 0.99 | 2.1 to 2.2 |
+| 2,000 B | 75,000 to 87,000 | 151 to 175 | 0.61 to 0.86 | 1.5 to 1.8 |
+| 64 KiB | 3,400 to 4,500 | 226 to 294 | 0.99 to 1.10 | 3.2 to 3.6 |
+| 1 MiB | 193 to 253 | 203 to 265 | 3.8 to 5.3 | 6.4 to 9.4 |
+
+A Python client that only receives 200 B messages and checks their order reads 392,000 to 614,000 per
+second (`benchmark.py receive`).
+
+### The socket server, in release 0.3.0
+
+`DeliveryBenchmark`: one memory-only member, and a reader in the same JVM. One run on 3 shared cores:
+
+| Payload | Deliveries/s | MB/s |
+| --- | --- | --- |
+| 200 B | 2,110,000 | 421 |
+| 2,000 B | 412,000 | 823 |
+| 64 KiB | 9,930 | 651 |
+
+### The monitor, in release 0.1.0
+
+In three 3 s windows each, on the leader of 6 members that
+ordered 300,000 random 200-byte messages per second (`--rate 50000 --memory-only`, TLS, 20 cores):
+
+| Observer | CPU cores | Mean send latency |
+| --- | --- | --- |
+| None | 1.05 to 1.21 | 1.0 to 1.4 ms |
+| The page's data and `/metrics`, each 4 times a second | 1.14 to 1.22 | 1.0 to 1.1 ms |
+| `baton tail --json` | 1.07 | 0.8 to 1.0 ms |
