@@ -62,7 +62,7 @@ A decay on every host shifted the simulator's timing, and `ScaledOverloadTest` t
 
 ## What did not help, and what is left
 
-- **Loading the payloads ahead,** again, in steps of 16 to 128 KiB. In a loop with cold caches, it took the product's part from 95 to 36 ns per message, but with the recorder a delivery took 188 to 193 ns instead of 168. One run on a loaded machine.
+- **Loading the payloads ahead,** again, in steps of 16 to 128 KiB. In a loop with cold caches, it took the product's part from 95 to 36 ns per message, but with the recorder a delivery took 188 to 193 ns instead of 168. Single runs on a loaded machine.
 - **The callbacks' profile is flat.** The checksum takes 31%, with the first read of the payload. The rest of the recorder takes 36%, and no part of it over 12%. The recorder is unchanged.
 - **The AOT cache already has method profiles.** After it joins, a follower still compiles about two methods a second with C2 for a minute, mostly those that run once for each run of messages. That takes a tenth of a crowded machine.
 - **A delivery takes about 165 ns on the machine of the full run,** with its share of the wake-ups, which is 20 of 32 cores at the full rate. The first seconds build a backlog of the hot senders that the rest of the run cannot clear, so the p99 stays in seconds.
