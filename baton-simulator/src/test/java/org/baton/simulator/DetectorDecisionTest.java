@@ -106,6 +106,30 @@ final class DetectorDecisionTest {
         });
   }
 
+  /** The second leader pauses too, so the third starts to lead late in the first one's silence. */
+  @ParameterizedTest
+  @ValueSource(strings = {"eviction_ms", "timeout_ms"})
+  void failoversDoNotShortenATimeoutOf3500Millis(String parameter) {
+    ModuleSpec spec =
+        ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "heartbeat")
+            .withParameters(Map.of(parameter, "3500"));
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(6).withModules(List.of(spec)),
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(2));
+          cluster.forbidEvictions();
+          List<SimulatedMember> coordinators = cluster.listCoordinators();
+          cluster.getFaults().pause(coordinators.get(0), Duration.ofSeconds(3));
+          cluster.runFor(Duration.ofSeconds(1));
+          cluster.getFaults().pause(coordinators.get(1), Duration.ofMillis(500));
+          cluster.runFor(REMOVAL_TIMEOUT);
+
+          assertThat(coordinators).allMatch(SimulatedMember::isActive);
+          assertThat(Scripts.getLeader(cluster)).isEqualTo(coordinators.get(2));
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void suspicionHastensADemotion(boolean pausesLeader) {

@@ -247,6 +247,10 @@ final class RecoveryTrigger {
    */
   private boolean verifyFailure(Peer responsible, TimingConfig timing) {
     if (hasFailed(responsible)) {
+      if (!liveness.isOverdue(responsible)) {
+        // A suspicion precedes the stall's timeout, which must not wait for the next tick.
+        timer.schedule(timing.getBatchDelayNanos());
+      }
       return true;
     }
     if (transport.getLastHeardNanos(responsible) > clock.getNanos() - SUSPICION_NANOS) {

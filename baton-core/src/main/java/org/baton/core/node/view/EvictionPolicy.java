@@ -98,7 +98,7 @@ final class EvictionPolicy {
         // Each failover loses part of a silence, and more of them may follow.
         long maxTimeoutNanos =
             leadershipNanos + timing.getGracePeriodNanos() < maxSilenceNanos
-                ? timing.removalDeadlineNanos() / 2
+                ? timing.removalDeadlineNanos() - timing.getMaxHealthySilenceNanos()
                 : Long.MAX_VALUE;
         if (isDue(node, maxSilenceNanos + timing.getGracePeriodNanos(), maxTimeoutNanos, reports)) {
           failedNodes.add(node);
