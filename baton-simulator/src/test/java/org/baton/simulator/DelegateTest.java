@@ -139,6 +139,40 @@ final class DelegateTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"40,0", "80,1"})
+  void onlyAPauseBeyondTheTakeoverTimeoutDeposesTheDelegate(int pauseMillis, long takeoverCount) {
+    assertPasses(
+        4,
+        1,
+        cluster -> {
+          Duration pause = Duration.ofMillis(pauseMillis);
+          cluster.getFaults().pause(cluster.listDelegates().getFirst(), pause);
+          cluster.runFor(PAUSE);
+          assertThat(cluster.sumCounter("takeovers")).isEqualTo(takeoverCount);
+        });
+  }
+
+  @Test
+  void lateHeartbeatsRaiseTheTakeoverTimeoutForTenSeconds() {
+    assertPasses(
+        4,
+        1,
+        cluster -> {
+          SimulatedMember delegate = cluster.listDelegates().getFirst();
+          for (int pauseMillis : List.of(40, 55, 80)) {
+            cluster.getFaults().pause(delegate, Duration.ofMillis(pauseMillis));
+            cluster.runFor(PAUSE);
+          }
+          assertThat(cluster.sumCounter("takeovers")).isZero();
+
+          cluster.runFor(Duration.ofSeconds(10));
+          cluster.getFaults().pause(delegate, Duration.ofMillis(80));
+          cluster.runFor(PAUSE);
+          assertThat(cluster.sumCounter("takeovers")).isOne();
+        });
+  }
+
   /** Each successor has a collector pause as soon as it works. */
   @Test
   void takeoverTimeoutBacksOffAfterShortTermsAndRecovers() {

@@ -14,20 +14,23 @@ final class RunningTime {
   private static final int MAX_STRETCH_FACTOR = 10;
 
   private long sampleNanos;
-  private long runningNanos;
+  private long punctualNanos;
+
+  /** The lower bound of the estimate, so that a timeout expires however late the samples are. */
+  private long minRunningNanos;
 
   void restart(long nowNanos) {
     sampleNanos = nowNanos;
-    runningNanos = 0;
+    punctualNanos = 0;
+    minRunningNanos = 0;
   }
 
   /** Returns the time since the restart. The caller has slept for at most {@code intervalNanos}. */
   long takeSample(long nowNanos, long intervalNanos) {
     long elapsedNanos = nowNanos - sampleNanos;
     sampleNanos = nowNanos;
-    long punctualNanos = Math.min(elapsedNanos, 2 * intervalNanos);
-    runningNanos +=
-        Math.max(punctualNanos, Math.min(elapsedNanos / MAX_STRETCH_FACTOR, MAX_STEP_NANOS));
-    return runningNanos;
+    punctualNanos += elapsedNanos <= 2 * intervalNanos ? elapsedNanos : intervalNanos;
+    minRunningNanos += Math.min(elapsedNanos / MAX_STRETCH_FACTOR, MAX_STEP_NANOS);
+    return Math.max(punctualNanos, minRunningNanos);
   }
 }

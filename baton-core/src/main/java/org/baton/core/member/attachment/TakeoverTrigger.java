@@ -14,27 +14,35 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A delegate's silence counts in {@link RunningTime}. A host that is paused or starved as a
  * whole therefore keeps its delegate, whose successor would be as slow. If terms are short
- * nevertheless, each one doubles the timeout, until a term lasts.
+ * nevertheless, each one doubles the timeout, until a term lasts. A delegate whose heartbeats are
+ * late gets twice their longest recent gap.
  */
 public final class TakeoverTrigger {
   /** How often the standby looks at the delegate's heartbeat. */
   private static final long POLL_INTERVAL_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos() / 2;
 
   private static final long DELEGATE_HEARTBEAT_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos();
-  private static final long SUSPICION_NANOS = 2 * DELEGATE_HEARTBEAT_NANOS;
+  private static final long SUSPICION_NANOS = DELEGATE_HEARTBEAT_NANOS * 5 / 4;
 
-  /** The silence that deposes a living delegate, and the time that each successor has to do so. */
-  private static final long TAKEOVER_TIMEOUT_NANOS =
+  /**
+   * The running time after a suspicion that deposes a living delegate. It is about the stall that a
+   * takeover adds. See journal/decisions/takeover-stalls.md.
+   */
+  private static final long TAKEOVER_TIMEOUT_NANOS = TimingConfig.DEFAULT.getResponseTimeoutNanos();
+
+  /** The time that each successor has to take over. */
+  private static final long TAKEOVER_DURATION_NANOS =
       TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
   private static final long MAX_FOLLOWER_SILENCE_NANOS =
-      TimingConfig.DEFAULT.getHeartbeatIntervalNanos() + SUSPICION_NANOS;
+      TimingConfig.DEFAULT.getHeartbeatIntervalNanos()
+          + TimingConfig.DEFAULT.getResponseTimeoutNanos();
 
   /** A term that ends sooner is short, and one that lasts this long ends the backoff. */
   private static final long MIN_TERM_NANOS = TimingConfig.DEFAULT.getPersistentFaultNanos();
 
   /** Leaves a successor a second to answer, before its node is evicted. */
-  private static final long MAX_BACKOFF_NANOS = 8 * TAKEOVER_TIMEOUT_NANOS;
+  private static final long MAX_BACKOFF_NANOS = 8 * TAKEOVER_DURATION_NANOS;
 
   /** Two such delays of this thread in succession show a host that keeps stopping. */
   private static final long MIN_STOP_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
@@ -48,7 +56,6 @@ public final class TakeoverTrigger {
   private long lastPollNanos;
 
   private long term;
-  private long termStartNanos;
 
   /** The holder of {@link #term}, which may have resigned since, or 0 if it was not seen. */
   private long holderId;
@@ -56,6 +63,8 @@ public final class TakeoverTrigger {
   /** The least silence that deposes a living delegate. */
   private long backoffNanos;
 
+  private long backoffEndNanos;
+  private long lastSilenceNanos;
   private boolean isSuspecting;
 
   /** A takeover would span several stops, and so leave the node silent for too long. */
@@ -84,10 +93,10 @@ public final class TakeoverTrigger {
     }
     updateBackoff(state.term(), nowNanos);
     if (elapsedNanos >= MIN_STOP_NANOS) {
-      keepsStopping = nowNanos - elapsedNanos - resumeNanos < TAKEOVER_TIMEOUT_NANOS;
+      keepsStopping = nowNanos - elapsedNanos - resumeNanos < TAKEOVER_DURATION_NANOS;
       resumeNanos = nowNanos;
     }
-    keepsStopping &= nowNanos - resumeNanos < TAKEOVER_TIMEOUT_NANOS;
+    keepsStopping &= nowNanos - resumeNanos < TAKEOVER_DURATION_NANOS;
     if (state.delegateId() == selfId) {
       return memory.hasOtherMembers() ? DELEGATE_HEARTBEAT_NANOS : Long.MAX_VALUE;
     }
@@ -95,6 +104,10 @@ public final class TakeoverTrigger {
     if (!isSuspecting || silenceNanos <= elapsedNanos) {
       runningTime.restart(nowNanos);
     }
+    if (isSuspecting && silenceNanos < lastSilenceNanos) {
+      recordLateHeartbeat(nowNanos);
+    }
+    lastSilenceNanos = silenceNanos;
     isSuspecting = silenceNanos >= SUSPICION_NANOS;
     if (!isSuspecting) {
       return isStandby ? POLL_INTERVAL_NANOS : Long.MAX_VALUE;
@@ -109,9 +122,8 @@ public final class TakeoverTrigger {
     // Hundreds of followers must not all wake as often as the first.
     long intervalNanos =
         Math.min((rank + 1) * RunningTime.SAMPLE_INTERVAL_NANOS, POLL_INTERVAL_NANOS);
-    long delayNanos = rank * TAKEOVER_TIMEOUT_NANOS;
-    long timeoutNanos =
-        silenceNanos == Long.MAX_VALUE ? 0 : TAKEOVER_TIMEOUT_NANOS - SUSPICION_NANOS;
+    long delayNanos = rank * TAKEOVER_DURATION_NANOS;
+    long timeoutNanos = silenceNanos == Long.MAX_VALUE ? 0 : TAKEOVER_TIMEOUT_NANOS;
     if (runningTime.takeSample(nowNanos, intervalNanos) >= timeoutNanos + delayNanos
         && silenceNanos >= (keepsStopping ? MIN_TERM_NANOS : backoffNanos) + delayNanos) {
       takeoverHandler.accept(state.term());
@@ -123,12 +135,20 @@ public final class TakeoverTrigger {
   private void updateBackoff(long latestTerm, long nowNanos) {
     if (latestTerm != term) {
       backoffNanos =
-          term == 0 ? 0 : Math.clamp(2 * backoffNanos, TAKEOVER_TIMEOUT_NANOS, MAX_BACKOFF_NANOS);
+          term == 0 ? 0 : Math.clamp(2 * backoffNanos, TAKEOVER_DURATION_NANOS, MAX_BACKOFF_NANOS);
       term = latestTerm;
-      termStartNanos = nowNanos;
+      backoffEndNanos = nowNanos + MIN_TERM_NANOS;
       isSuspecting = false;
-    } else if (!isSuspecting && nowNanos - termStartNanos >= MIN_TERM_NANOS) {
+    } else if (!isSuspecting && nowNanos - backoffEndNanos >= 0) {
       backoffNanos = 0;
+    }
+  }
+
+  /** A longer gap was a pause, and says nothing about the load of the host. */
+  private void recordLateHeartbeat(long nowNanos) {
+    if (lastSilenceNanos < TAKEOVER_DURATION_NANOS && 2 * lastSilenceNanos > backoffNanos) {
+      backoffNanos = 2 * lastSilenceNanos;
+      backoffEndNanos = nowNanos + TimingConfig.DEFAULT.getProgressTimeoutNanos();
     }
   }
 
