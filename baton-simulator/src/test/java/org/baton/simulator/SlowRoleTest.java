@@ -123,6 +123,28 @@ final class SlowRoleTest {
         });
   }
 
+  /** Each leader becomes slow 2 s into its term, as if from its own work. */
+  @Test
+  void leadersThatAllBecomeSlowAreReplacedLessAndLessOften() {
+    runUnderLoad(
+        7,
+        (cluster, hardware) -> {
+          long termNanos = 0;
+          for (int termCount = 0; termCount < 6; termCount++) {
+            long startNanos = cluster.getWorld().getNanos();
+            List<SimulatedMember> leader = List.of(Scripts.getLeader(cluster));
+            cluster.runFor(Duration.ofSeconds(2));
+            starve(hardware, leader, 0.3);
+            awaitDemotion(cluster, leader, Duration.ofSeconds(10));
+            starve(hardware, leader, 1);
+            cluster.runFor(Duration.ofMillis(100));
+            termNanos = cluster.getWorld().getNanos() - startNanos;
+          }
+
+          assertThat(Duration.ofNanos(termNanos)).isGreaterThan(Duration.ofMillis(3900));
+        });
+  }
+
   /** From where they are, the leader is slow. */
   @Test
   void distantStandbysAreDemotedAndDoNotReplaceTheLeader() {

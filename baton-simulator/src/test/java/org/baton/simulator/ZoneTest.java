@@ -10,9 +10,13 @@ import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.baton.api.ArchiveMember;
 import org.baton.api.MemberConfig;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
 import org.baton.api.ZoneStatus;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -95,6 +99,29 @@ final class ZoneTest {
           zone.forEach(cluster.getDirectories()::emptyDirectory);
           restart(cluster, zone);
           awaitCondition(cluster, () -> countArchives(cluster).equals(List.of(2, 2, 2)), TIMEOUT);
+        });
+  }
+
+  /** The detector suspects nobody here, and a node is silent only after 240 ms. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void lostZoneIsDemotedBeforeItsNodesAreSilent(int zoneIndex) {
+    ModuleSpec detector =
+        ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "heartbeat")
+            .withParameters(Map.of("timeout_ms", "30000"));
+    runScript(
+        createSettings(9, 3).withModules(List.of(detector)),
+        cluster -> {
+          List<SimulatedMember> zone = listMembersOf(cluster, zoneIndex);
+          SimulatedMember observer = listOthers(cluster, zone).getFirst();
+          List<Peer> zonePeers = zone.stream().map(SimulatedMember::getSelf).toList();
+          cluster.getFaults().partition(zone, false, Duration.ofMillis(500));
+
+          awaitCondition(
+              cluster,
+              () -> observer.getStatus().roles().demoted().containsAll(zonePeers),
+              Duration.ofMillis(170));
+          cluster.runFor(Duration.ofSeconds(1));
         });
   }
 

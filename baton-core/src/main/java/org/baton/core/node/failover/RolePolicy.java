@@ -1,11 +1,15 @@
 package org.baton.core.node.failover;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
@@ -17,6 +21,7 @@ import org.baton.core.service.Statuses;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
 import org.baton.core.state.Quorums;
 import org.baton.core.timing.Backoff;
 import org.baton.core.timing.TimingConfig;
@@ -62,10 +67,13 @@ final class RolePolicy {
     rosterChangedNanos = clock.getNanos();
     roleChange.reset();
     if (roster.getLeader().id() != leaderId) {
-      if (leaderId == 0 || rosterChangedNanos - leaderSinceNanos > 2 * minTermNanos) {
+      // A leader that its own work makes slow is found so only after a few seconds.
+      long shortTermNanos = 2 * minTermNanos + TimingConfig.DEFAULT.getProbationNanos();
+      if (leaderId == 0 || rosterChangedNanos - leaderSinceNanos > shortTermNanos) {
         termBackoff.reset();
       }
-      minTermNanos = termBackoff.recordAttempt(MIN_TERM_NANOS);
+      // One short term may have any cause, so the minimum doubles from the second one on.
+      minTermNanos = Math.max(termBackoff.recordAttempt(MIN_TERM_NANOS / 2), MIN_TERM_NANOS);
       leaderId = roster.getLeader().id();
       leaderSinceNanos = rosterChangedNanos;
     }
@@ -95,6 +103,7 @@ final class RolePolicy {
     List<Long> demotedIds =
         Stream.of(
                 liveness.listSilentNodes().stream(),
+                selectNodesOfLostZones(state.membership()),
                 selectSlowNodes(slowNodes, roster).stream(),
                 ineligibleIds.stream().map(id -> requireNonNull(roster.findMember(id))))
             .flatMap(Function.identity())
@@ -111,6 +120,8 @@ final class RolePolicy {
     List<Long> restoredIds =
         demoted.stream()
             .filter(node -> liveness.getResponsiveNanos(node) > probationNanos)
+            // A failover or a suspicion demotes a node that still counts as responsive.
+            .filter(node -> !liveness.isOverdue(node))
             .filter(node -> !ineligibleIds.contains(node.id()) && !slowNodes.contains(node))
             .filter(this::hasCaughtUp)
             .map(Peer::id)
@@ -119,6 +130,17 @@ final class RolePolicy {
       roleChange.submit(
           new Command.ChangeRoles(epoch, roster.getSelf().id(), demotedIds, restoredIds));
     }
+  }
+
+  /** A lost zone has too many nodes to become leaves, so it is demoted before it is silent. */
+  private Stream<Peer> selectNodesOfLostZones(Membership membership) {
+    return membership.nodes().stream()
+        .filter(node -> node.voting() && !node.zone().isEmpty())
+        .collect(groupingBy(Node::zone, TreeMap::new, mapping(Node::toPeer, toList())))
+        .values()
+        .stream()
+        .filter(nodes -> nodes.size() > 1 && nodes.stream().allMatch(liveness::isOverdue))
+        .flatMap(List::stream);
   }
 
   /** A slow standby is demoted in any case, because it would succeed the leader. */
