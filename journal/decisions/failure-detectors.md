@@ -56,10 +56,13 @@ All of these are local decisions, so none needs a feature level. Nodes that fail
 | 3,500 | 3.75 s | 3.62 s |
 | 50 | Nobody was evicted in 11 pauses of a host for 1 s, the leader's included | |
 
-**The ceiling first had no margin.** In seed 1170 no detector suspected a crashed node, five leaders' delegates crashed in turn, and the removal took 5.1 s. A leader that has taken over during a silence now uses the former ceiling of 2.5 s.
+**The ceiling first had no margin.** In seed 1170 no detector suspected a crashed node, five leaders' delegates crashed in turn, and the removal took 5.1 s. A leader that had taken over during a silence then used the former ceiling of 2.5 s.
+That broke `eviction_ms=3500`: a leader that paused for 3 s was evicted in 3 of 7 tries on real processes. Any second change of the leader reproduces it. That ceiling is now 3.5 s, which leaves 1.5 s where the seed needed 1.1.
+Lowering it only for a node without a suspicion would have left `timeout_ms=3500` broken.
 
 **A wrong guess.** A tight detector first made a failover slower, 80 ms against 57 in the simulator. The suspected leader still counted as an answering predecessor, for which a standby waits.
 The fixed rule is now nearly as fast as any verification, so a suspicion hastens a failover only by half of a probe's timeout, or on long round trips.
+Even that gain was lost in some pauses, because the standby then waited for its next tick: eight failovers took 450 ms in all, against 490 without suspicions. It now checks again after 2 ms.
 
 ### Decisions on silence
 

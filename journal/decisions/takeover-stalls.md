@@ -77,4 +77,34 @@ Without an AOT cache, a warm-up crossed `MetaspaceSize=38m` three times, at 73 t
 - **A paused delegate's own host** therefore needs 70 to 110 ms after the takeover to pull and execute its backlog. The other hosts stay below 50 ms, except for that host's messages.
 - **A leave** costs the leaver's host a takeover. Only a successor that already runs the node side would remove that.
 
-A takeover after 60 ms instead of 100 would shorten both pauses by about 60 ms, on paper. We kept 100, because a crowded machine delays a healthy node thread for that long, and each needless takeover starts cold.
+## A shorter takeover timeout
+
+Both pauses still missed their limit of 150 ms: 213 to 225 for a delegate, and 181 to 194 for the leader. We traced four pauses of 20 members on 5 hosts at 300,000 FIX messages/s, on 16 cores of a busy machine,
+already with the timeout below. The times are in ms.
+
+| Step | Four pauses |
+| --- | --- |
+| From the last turn to the takeover | 47, 70, 73, 57 |
+| Building the modules | 2 to 3 |
+| Restoring them from the log | 15, 19, 9, 14 |
+| From there until the successor has executed its backlog | 54, 82, 102, 88 |
+| The highest latency | 114, 164, 167, 157 |
+
+No timer was left in the one catch-up that we read turn by turn: the slots arrived 6 ms after the restore, and the pulled blocks from 7 ms on. The rest is CPU time, which grows with the backlog.
+The highest latency is that of the host's own messages, which are ordered behind that whole backlog. So each millisecond of detection costs nearly two.
+
+A takeover stalls its host for about 50 ms, as a crash shows. Waiting for about that long and then acting costs at most twice the best choice, whatever the length of the pause.
+
+| Option | Result |
+| --- | --- |
+| A heartbeat every 10 ms, a suspicion at 20, and 40 ms of running time | One pair of runs of 40 members on 32 cores, with four pauses each and 7 to 10% steal time: 205, 188, 187 and 233 became 143, 133, 168 and 138. Neither run had a further takeover. Not kept: it doubles the wake-ups of the delegate's node thread, for 5 ms |
+| **The heartbeat of 20 ms, a suspicion at 25, and 40 ms of running time** | The table above: stalls of 98, 147, 151 and 140. An undisturbed host wakes exactly as before |
+| The same with the former estimate of the running time | `starvedHostKeepsItsDelegateDuringACollection` failed. A late sample counted for 2 ms, so a host that ran for 2 ms in 20 seemed to run for 4. It now counts for 1 ms |
+
+On 250 machines of two cores, the timeout of 100 ms had caused 23 takeovers. 17 of them fell within 400 ms, which looks like one injected fault. The others were on single hosts, and took up to 871 ms.
+A shorter timeout would add to those, so a heartbeat that is late by less than 100 ms raises the timeout to twice that gap for 10 s. Only the simulator has tested that.
+
+Without a warm-up, the shorter timeout did harm. Two runs of 18 cold members in three zones had 14 and 7 takeovers without any pause. Their JVMs had full collections of 60 to 85 ms for the code cache,
+and a cold takeover took 19 to 156 ms before its catch-up. A standby therefore waits 80 ms of running time instead of 40 unless its process has warmed up a delegate's code, which a crowded machine's warm-up does not.
+
+The restore, which copies the blocks that are not stable, is the next fixed cost.

@@ -39,8 +39,23 @@ Single runs of `scenarios/three_zones.json`, on 16 cores of a busy machine that 
 | fc000a3c | 309, 304, 134 | 240, 213, 146 |
 | c4317b00, with the faster failover | 241, 335, 275 | 422, 478, 417 |
 
-The goal of 250 ms is missed whenever the zone has the leader, which it had three times in the second run. The next leader is known after 160 to 200 ms. We have not traced the rest,
-nor why the rejoins differ; the machine's load was not the same.
+On an idle machine with 32 cores, 2aba8c03 stalled for 296, 305 and 335 ms, and its rejoins for 101 to 120. So the slow rejoins above were the machine's load.
+
+### The zone with the leader
+
+Traces of real processes showed that the failover ends after about 140 ms, and demotes only the leader. The zone's other two nodes remained writers until their own silence of 240 ms plus four round trips,
+and the messages that they had taken waited for that. The senders' resend timeout did not help, because it is three times the last latency, which included the stall.
+
+| Option | Result |
+| --- | --- |
+| Name them as leaves. A new round used to excuse silent nodes for 240 ms, which only a new epoch needs | Ten simulated cuts: 122 to 258 ms became 122 to 193. On real processes, with the next row, 218 and 217 over a p99 of 53, because some messages still waited for the demotion. We suspect the limit of one leaf while senders are throttled. Not kept |
+| **Restore no node with an overdue probe** | A bug: the former leader still counted as responsive, so the next demotion gave it its roles back. Not measured by itself |
+| Demote in the `Recover` command every node that has ignored a probe for half of the timeout | Not built. A saturated group would lose many nodes that are only late |
+| A new leader demotes every overdue node for 240 ms, while its predecessor is overdue too | 231 over a p99 of 77, of which one cold turn took 37 ms. But a zone without the leader then stalled for 261: its nodes did not all become leaves, and a third of the nodes is the limit for those. Not kept |
+| **The leader demotes a zone of at least two nodes once all of them are overdue** | It covers both cases, and changes nothing in a group without zones |
+
+One run of the file with the fourth and second rows, on 32 cores with 12% steal time, stalled for 50, 61 and 68 ms over a p99 of 82. Its rejoins stalled for 140, 548 and 593,
+with a [takeover timeout](takeover-stalls.md#a-shorter-takeover-timeout) that was too short for its cold members.
 
 ## Wrong guesses
 

@@ -147,6 +147,11 @@ final class RuntimePlatform implements Platform {
   }
 
   @Override
+  public boolean isWarmedUp() {
+    return WarmUpGroup.hasRunSeveralNodes();
+  }
+
+  @Override
   public long getFollowerCostNanos() {
     return FOLLOWER_COST_NANOS;
   }

@@ -59,6 +59,8 @@ final class WarmUpGroup implements AutoCloseable {
   private static final Duration COMPILER_IDLE_TIME = Duration.ofMillis(300);
   private static final int MAX_COMPILER_CHECKS = 30;
 
+  private static volatile boolean hasRunSeveralNodes;
+
   private final String name = "warm-up-" + UUID.randomUUID();
   private final MemberConfig template;
   private final Supplier<Application> applications;
@@ -106,7 +108,13 @@ final class WarmUpGroup implements AutoCloseable {
       runSingleNode();
     } else {
       runSeveralNodes();
+      hasRunSeveralNodes = true;
     }
+  }
+
+  /** Tells whether a warm-up of this process has run the code of a delegate and of a takeover. */
+  static boolean hasRunSeveralNodes() {
+    return hasRunSeveralNodes;
   }
 
   /**

@@ -46,6 +46,7 @@ class WarmUpTest extends GroupTestBase {
       Baton.warmUp(config, () -> _ -> deliveryCount.increment(), () -> ByteBuffer.allocate(100));
 
       assertThat(deliveryCount.sum()).isGreaterThan(50_000);
+      assertThat(WarmUpGroup.hasRunSeveralNodes()).isTrue();
       assertThat(seed.accept()).isNull();
       assertThat(directory).isEmptyDirectory();
     }

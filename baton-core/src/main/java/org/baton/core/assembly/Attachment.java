@@ -239,7 +239,8 @@ final class Attachment {
       LongConsumer takeOver =
           term ->
               lifecycle.executeOnProtocolThread(() -> delegation.takeOver(opened, current, term));
-      var trigger = new TakeoverTrigger(opened, local.self().id(), takeOver);
+      var trigger =
+          new TakeoverTrigger(opened, local.self().id(), local.platform().isWarmedUp(), takeOver);
       var hooks = new DeliveryHooks(opened, current, lifecycle::runGuarded);
       port.deliveryQueue().setActivityListener(hooks);
       opened.setDeliveryTask(hooks::readLogIfWoken);

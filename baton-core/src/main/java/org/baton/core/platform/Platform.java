@@ -40,6 +40,11 @@ public interface Platform {
     return 1;
   }
 
+  /** Tells whether a delegate's code is compiled, so that a takeover is short. Thread-safe. */
+  default boolean isWarmedUp() {
+    return true;
+  }
+
   /** Returns the CPU time that a slot costs each follower, without its messages' callbacks. */
   default long getFollowerCostNanos() {
     return 0;

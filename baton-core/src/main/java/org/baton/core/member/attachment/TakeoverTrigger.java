@@ -24,12 +24,6 @@ public final class TakeoverTrigger {
   private static final long DELEGATE_HEARTBEAT_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos();
   private static final long SUSPICION_NANOS = DELEGATE_HEARTBEAT_NANOS * 5 / 4;
 
-  /**
-   * The running time after a suspicion that deposes a living delegate. It is about the stall that a
-   * takeover adds. See journal/decisions/takeover-stalls.md.
-   */
-  private static final long TAKEOVER_TIMEOUT_NANOS = TimingConfig.DEFAULT.getResponseTimeoutNanos();
-
   /** The time that each successor has to take over. */
   private static final long TAKEOVER_DURATION_NANOS =
       TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
@@ -50,6 +44,13 @@ public final class TakeoverTrigger {
   private final RunningTime runningTime = new RunningTime();
   private final NodeMemory memory;
   private final long selfId;
+
+  /**
+   * The running time after a suspicion that deposes a living delegate. It is about the stall that a
+   * takeover adds. See journal/decisions/takeover-stalls.md.
+   */
+  private final long takeoverTimeoutNanos;
+
   private final LongConsumer takeoverHandler;
   private @Nullable Node node;
   private boolean isStandby;
@@ -73,9 +74,12 @@ public final class TakeoverTrigger {
   private long resumeNanos;
 
   /** {@code takeoverHandler} receives the term to end, again and again until it has ended. */
-  public TakeoverTrigger(NodeMemory memory, long selfId, LongConsumer takeoverHandler) {
+  public TakeoverTrigger(
+      NodeMemory memory, long selfId, boolean isWarmedUp, LongConsumer takeoverHandler) {
     this.memory = memory;
     this.selfId = selfId;
+    this.takeoverTimeoutNanos =
+        (isWarmedUp ? 1 : 2) * TimingConfig.DEFAULT.getResponseTimeoutNanos();
     this.takeoverHandler = takeoverHandler;
   }
 
@@ -123,7 +127,7 @@ public final class TakeoverTrigger {
     long intervalNanos =
         Math.min((rank + 1) * RunningTime.SAMPLE_INTERVAL_NANOS, POLL_INTERVAL_NANOS);
     long delayNanos = rank * TAKEOVER_DURATION_NANOS;
-    long timeoutNanos = silenceNanos == Long.MAX_VALUE ? 0 : TAKEOVER_TIMEOUT_NANOS;
+    long timeoutNanos = silenceNanos == Long.MAX_VALUE ? 0 : takeoverTimeoutNanos;
     if (runningTime.takeSample(nowNanos, intervalNanos) >= timeoutNanos + delayNanos
         && silenceNanos >= (keepsStopping ? MIN_TERM_NANOS : backoffNanos) + delayNanos) {
       takeoverHandler.accept(state.term());
