@@ -88,5 +88,13 @@ but a member at level 1 still sends their messages, so that would delete nothing
 | 50 at 15,000 | It had a backlog at the first pause, and refused sends. The crash was removed after 2.3 s |
 | 24 at 15,000, with 10 waves | Nothing was refused, and the crash was removed after 2 s. The stall was 1,063 ms against a limit of 500, and the p99 never fell below 100 ms |
 
-The worst stall of the last run fell into a wave that paused two of the three archive members, with 0.6 s of overlap. Nothing is durable then. One wave in seven does that,
-so no detector can meet the limit: it needs more archive members, or their replacement within 500 ms.
+The worst stall of the last run fell into a wave that paused two of the three archive members, with 0.6 s of overlap. Nothing is durable until the leader has replaced them.
+We first concluded that no detector could meet the limit. But twelve such waves of 40 simulated members, without CPU costs, had a highest latency of 188 to 341 ms.
+
+**The file fails for lack of CPU time, and that is open.** On 32 idle cores, 2aba8c03 delivered 7,000 to 16,000 messages/s before the first pause, and over 60,000 only once the pauses had ended.
+The protocol threads used 16 cores and the compilers 5, and on average 51 and 61 of their threads waited for a core. It missed the recovery time and the refusals, and its stall could not be measured. Nobody was evicted.
+
+| Suspected cause | Result |
+| --- | --- |
+| A crowded machine's warm-up trains only a follower, and here every member is a delegate | With the full warm-up, two runs at 24 and 17% steal time were still overloaded, and the start of one took 200 s. Reverted. No run without steal time has tested it |
+| The batch interval follows the leader's own thread and its followers, so a leader without followers does not notice that 99 other nodes share its cores | Not tested |

@@ -104,7 +104,7 @@ final class WarmUpGroup implements AutoCloseable {
     if (isSecure()) {
       Baton.createCredentials(directory, name);
     }
-    if (membersPerCore > 1 && template.sharedMemoryDirectory().isPresent()) {
+    if (membersPerCore > 1) {
       runSingleNode();
     } else {
       runSeveralNodes();
@@ -118,8 +118,8 @@ final class WarmUpGroup implements AutoCloseable {
   }
 
   /**
-   * Nearly every member that shares the memory of a crowded machine stays a follower, so this takes
-   * about half of the CPU time. See journal/decisions/dense-machines.md.
+   * Nearly every member of a crowded machine stays a follower, so this takes about half of the CPU
+   * time. See journal/decisions/dense-machines.md.
    */
   private void runSingleNode() throws IOException, InterruptedException {
     startMember(HOSTS.getFirst());

@@ -77,20 +77,6 @@ class WarmUpTest extends GroupTestBase {
   }
 
   @Test
-  void warmUpWithoutSharedMemoryHasFiveMembersOnACrowdedMachineToo() throws Exception {
-    var applicationCount = new AtomicInteger();
-    Supplier<Application> applications =
-        () -> {
-          applicationCount.incrementAndGet();
-          return _ -> {};
-        };
-
-    WarmUpGroup.warmUp(createUnsharedConfig(), applications, () -> ByteBuffer.allocate(100), 12);
-
-    assertThat(applicationCount).hasValueGreaterThanOrEqualTo(5);
-  }
-
-  @Test
   void warmUpJarHasALoadableCopyOfEveryBuiltInModule() throws Exception {
     SwapRequest request = WarmUpJar.createSwapRequest();
 
@@ -119,15 +105,13 @@ class WarmUpTest extends GroupTestBase {
   }
 
   private static void runWarmUp(Supplier<Application> applications) throws Exception {
-    Baton.warmUp(createUnsharedConfig(), applications, () -> ByteBuffer.allocate(100));
-  }
-
-  private static MemberConfig createUnsharedConfig() {
-    return MemberConfig.builder("orders", "127.0.0.1:0")
-        .memoryOnly()
-        .disableSharedMemory()
-        .disableSecurity()
-        .build();
+    MemberConfig config =
+        MemberConfig.builder("orders", "127.0.0.1:0")
+            .memoryOnly()
+            .disableSharedMemory()
+            .disableSecurity()
+            .build();
+    Baton.warmUp(config, applications, () -> ByteBuffer.allocate(100));
   }
 
   private static void failDelivery(Message message) {

@@ -115,7 +115,8 @@ public final class MemberMain {
     while (commands.hasNext()) {
       switch (commands.next()) {
         case Command.Prepare() -> {
-          WarmUp.runIfLoaded(configureMember(settings, workload.scenario()), workload, settings);
+          WarmUp.runIfLoaded(
+              configureMember(settings, workload.scenario()).build(), workload, settings);
           reports.accept(new Report.Prepared());
         }
         case Command.Join(List<String> seeds) ->

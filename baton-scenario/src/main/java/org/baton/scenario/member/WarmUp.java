@@ -33,17 +33,11 @@ final class WarmUp {
     this.settings = settings;
   }
 
-  static void runIfLoaded(
-      MemberConfig.Builder builder, Workload workload, Command.Configure settings)
+  static void runIfLoaded(MemberConfig config, Workload workload, Command.Configure settings)
       throws IOException, InterruptedException {
-    if (!workload.needsWarmUp()) {
-      return;
+    if (workload.needsWarmUp()) {
+      new WarmUp(workload, settings).run(config);
     }
-    if (workload.scenario().membersPerHost() == 1) {
-      // Every member is a delegate, however many of these hosts share the machine.
-      builder.disableSharedMemory();
-    }
-    new WarmUp(workload, settings).run(builder.build());
   }
 
   private void run(MemberConfig config) throws IOException, InterruptedException {
