@@ -120,6 +120,32 @@ Run 2 misses the limit of 250 ms, 0.9 s into the first host's upgrade. Its logs 
 `max_refused_fraction` was 0 in each run. That limit excludes the first 10 s and the members that an event affects, so the refusals were among those; we did not record their reasons.
 The stall of a second after the last swap did not recur.
 
+### The refusals and the stalls
+
+The scenario's summary now lists refusals by member, reason and time. We ran a reduced upgrade four times: 10 members on five hosts, 300,000 messages/s, on 16 CPUs of a
+machine whose other CPUs were saturated. Its stalls are far above those of the idle machine, so only their timing counts.
+
+| Refusal | Cause | Now |
+| --- | --- | --- |
+| `TERMINATED`, on a member that leaves | By the code, the action called `leave` while the sender thread still had messages due | It stops the load 100 ms earlier. None in 60 leaves |
+| `BACKPRESSURE`, 0.33 to 0.46 s after the start, on one member | The cold group has a backlog of 0.5 s. The time fits the two target delays after which a filled window counts as the capacity | 0, 4, 6 and 7 in the four runs. Only the old build runs then. The current one does the same |
+| `BACKPRESSURE`, later | One, in a stall of a second | |
+
+The host that had gone back had no warm spare processes for its second upgrade. In a run at full size, one of its members was demoted, and the live p99, which includes joiners, reached 2.5 s.
+It now has such spares, and the procedure names the warm-up. That change has no figure of its own.
+
+Most stalls began 0.4 to 0.9 s after a host's restart, when its new node entered the view, and few at a leave. The 268 ms above came at that point too.
+In a profile, the optimizing compilers took 3 to 5 of the 16 CPUs throughout, in spite of the warm-up. The stalls of that run grew with the number
+of recently restarted hosts: under 60, 102, 156, 110 and 247 ms of latency. That points to compilation, but does not prove it for the idle machine.
+
+| Tried | Result |
+| --- | --- |
+| `drain` before each leave, and `undrain` after the join | No gain: a stall of 937 ms, against 374 without it, earlier in the same run. The joins stalled although the new node was demoted. Not adopted |
+| An AOT cache for the new build's members, which `baton member` has | 164 ms, against 231 and 616 without. One run in that noise decides nothing. Not adopted, and the next thing to measure |
+| A full collection for metaspace as the cause | Wrong here. A new member without an AOT cache reaches the threshold in its warm-up, and none did under load |
+
+The leader that the scenario kills runs the old build, as does its successor, so its stall of 139 to 145 ms cannot reach the goal.
+
 ## Drain and the archive's size
 
 Both are policy on top of one replicated list. A drained node counts as one whose module has failed, and its members are the last candidates for an archive.

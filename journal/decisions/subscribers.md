@@ -50,7 +50,7 @@ and the two reasons did not agree. That refusal is now `UNSUPPORTED` too. It was
 
 ## The run with 40 members
 
-The [only run](../../docs/subscribers.md#measurements) of the full scenario missed both latency targets. It was the first process tree on a fresh virtual machine, and had 10% steal time on average.
+The first run of the full scenario missed both latency targets: the members' p99 was 177 ms against 15, and the worst subscriber's 16 s. It was the first process tree on a fresh virtual machine, and had 10% steal time on average.
 Every sixth second, as the median of the samples:
 
 | Period | With subscribers: p50, p99 | The control run: p50, p99 |
@@ -62,4 +62,36 @@ The steal time by second was not kept, but it is probably not the whole cause. A
 for 28 s, and its control run did not: p99 9.7 s against 66 ms. In its last 10 s, the p99 was 60 to 70 ms against 30 to 40 ms.
 
 The subscribers share the members' CPUs, and ten cold JVMs compile while the load starts at its full rate. That is the first suspect. The second is that several lagging subscribers
-read from disk, which prolongs an overload. Neither was tested. Next, run the subscribers on CPUs or machines of their own.
+read from disk, which prolongs an overload.
+
+### The cause
+
+The same code met every target on a virtual machine that had already run other scenarios ([figures](../../docs/subscribers.md#measurements)). A fresh one has 5 to 10% steal time
+until its memory has been touched once, and the control run always comes second. So steal time was the trigger, and the members' p99 was no fair comparison.
+
+It does not explain why subscribers stayed behind. We reproduced that in one run of 30 s with 20 members and five subscribers, on 16 CPUs with 7% steal time.
+The group started with a backlog of 2 s, which was gone after 6 s. By chance, four subscribers had selected the same archive.
+
+| Archive | Sent from disk, from memory | Each subscriber's p50 at 0, 9, 18 and 27 s, in seconds |
+| --- | --- | --- |
+| With one subscriber | 0.2 GB, 1.1 GB | 1.3, 0.08, 0.02, 0.02 |
+| With four | 5.1 GB, 0.3 GB | 1.2 to 2.5, 4.5 to 5.7, 3.6 to 4.8, 1.8 to 2.9 |
+
+The 32 MiB in memory are 0.8 s of this traffic. A cold subscriber falls out of them while the group works off its backlog. From then on it shares one reader, which runs for half of the time,
+with the archive's other lagging subscribers. That reader has about four times the live rate, so four subscribers gain almost nothing, and each reads the same entries again.
+With ten subscribers and three archives, one archive always has at least four.
+
+| Suspect | Finding, from the threads' CPU time |
+| --- | --- |
+| Cold subscriber JVMs | Their compilers take 0.2 cores each for 6 s, and under 0.1 from 12 s on. It may start the lag, but does not sustain it |
+| A subscriber's own work | 0.4 cores for the delivery, and 0.1 for the fetches. No thread is saturated |
+| Serving on a critical thread | No. The two archives' subscriber threads take 0.5 to 0.7 cores together |
+| The start position | No. Index 1 is the live position when the load starts |
+
+**This is not fixed** (O47). None of these options has been measured:
+
+| Option | Expected effect |
+| --- | --- |
+| Keep the last batches from disk for the other subscribers, and serve the one furthest behind first | They converge, and then cost one read together. It removes the cause |
+| Move a subscriber that is not gaining to another archive | Triples the budget with three archives, and no more |
+| More memory | Tolerates a longer pause, with the same limit behind it |
