@@ -60,6 +60,16 @@ The two samples are too small to give a rate. Seed 5 misses a removal's deadline
 In the remaining seeds the free space is really gone. The seed 5869 of the [review](../../decisions/review-of-level-2.md) is a third one: two of six members have crashed, and a node that the majority needs has half of its log pinned
 and the rest full of blocks that wait for an archive. No recovery may drop the next slot, because the crashed members may have voted for it. Only more memory would help, and the log has a fixed size.
 
+Seed 117 reached the same state after later changes of the failover's timing, and is an expected failure. Stopped members pin 40% and 50% of two logs that the majority needs. One node also copied its own block of 280 KB
+about ten times a second, probably because it wrote part of the next slot, was refused the rest, and had to free that garbage. Two changes were tried, and not kept:
+
+| Change | Result |
+| --- | --- |
+| The check of a slot's size also leaves the space for a copy | The copying ends, and the node still refuses the slot |
+| A slot that stays refused may use the space for a copy | 27 more slots are decided. The other node then has 441 KB of blocks in 721 KB, and cannot hold the next one of 314 KB |
+
+Both passed `FullLogTest` and the other four seeds of `SeedTest`, but had no wider run.
+
 Archive seed 5100163 of commit 8de5514c was not examined.
 
 After the first four fixes, `--gaps` seeds 60 to 140 all passed. The other seeds keep their smallest log of 2 MiB: from 256 KiB, archive seed 104 still ended two members, one at a single record of 30 KB, which is a tenth of such a log.
