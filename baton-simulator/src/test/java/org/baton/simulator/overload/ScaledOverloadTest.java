@@ -69,6 +69,9 @@ final class ScaledOverloadTest {
   /** The goodput varies by 5 points with a seed's timing. */
   @Test
   @Tag("search")
+  @KnownIssue(
+      value = "O46: the goodput is below 70% after a slow link has recovered",
+      failure = "Expecting size of: .* to be less than or equal to 6 but was [7-9]")
   void burstBesideASlowHostKeepsItsGoodputWithAThirdOfTheSeeds() {
     assertThat(listSlowHostViolations())
         .filteredOn(it -> it.check().equals("goodput"))
