@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.testing.KnownIssue;
@@ -158,6 +159,40 @@ final class FailedDiskRepairTest {
 
           awaitCondition(
               cluster, "entry of the joiner", cluster.getFaults().join()::isActive, TIMEOUT);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      value = "O1: the removal waits until the hung disk of the next archive member is detected",
+      failure = "timeout of PT5S for: removal of the crashed member")
+  void removesOneOfTwoArchivesWithin5SecondsAlthoughItsSuccessorsDiskHangs() {
+    crashOneOfTwoArchives(true);
+  }
+
+  @Test
+  void removesOneOfTwoArchivesWithin5Seconds() {
+    crashOneOfTwoArchives(false);
+  }
+
+  private static void crashOneOfTwoArchives(boolean hangsSuccessors) {
+    runScript(
+        ClusterSettings.of(9).withArchive(new ClusterSettings.Archive(2, 1 << 20)),
+        cluster -> {
+          List<SimulatedMember> archives = RestartScripts.listArchiving(cluster);
+          if (hangsSuccessors) {
+            RestartScripts.listOthers(cluster, archives)
+                .reversed()
+                .subList(0, 3)
+                .forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
+          }
+          cluster.getFaults().crash(archives.getLast(), true);
+
+          awaitCondition(
+              cluster,
+              "removal of the crashed member",
+              () -> Scripts.isRemoved(cluster, archives.getLast()),
+              Duration.ofSeconds(5));
         });
   }
 
