@@ -92,3 +92,13 @@ A new keeper now copies the history, and that script passes unchanged. L30 remai
 
 Three passing tests of `ScaledOverloadTest` became expected failures (O46), with their bounds, seeds and workload unchanged. That is a regression of the short path, which was
 [not fixed](multicast-overlays.md). `MarketOpenTest.burstMeetsItsSpeedTargets` now passes, and lost its annotation. Neither change had an independent check.
+
+## Expected failures that depend on one seed
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `ScaledOverloadTest`, the single and the median seed | One expected failure of O46, which demands the goodput of all nine seeds | Each flipped with unrelated changes |
+| `ScaledOverloadTest`, a third of the seeds | An expected failure of O46 | Seven of nine miss the goodput at d551b942, and six at 4675084c. Of 18 seeds, only seed 6 differs between the two |
+| `SeedTest.smallLogsStallNoSender` | An expected failure of [H81](../bugs/shared-memory/H81-full-log.md) | New timing leads its seed into the open case. Two attempts at a fix failed |
+| `LongRoundTripTest`, a crashed leader at 600 ms | Thirty moments of the crash instead of one | Three of twelve moments are late |
+| The simulator's leak check | Waits up to a minute, instead of 50 ms | A starved process runs its last codec tasks seconds after its end |
