@@ -224,3 +224,14 @@ ordered 300,000 random 200-byte messages per second (`--rate 50000 --memory-only
 | None | 1.05 to 1.21 | 1.0 to 1.4 ms |
 | The page's data and `/metrics`, each 4 times a second | 1.14 to 1.22 | 1.0 to 1.1 ms |
 | `baton tail --json` | 1.07 | 0.8 to 1.0 ms |
+
+## 1,000 simulated members, before release 0.1.0
+
+`LargeGroupTest`, once memory-only and once with an archive, in virtual time.
+
+| Step | Range of the two runs, at commit bc485a9 |
+| --- | --- |
+| 999 members join concurrently through one seed | 5.18 to 5.27 s |
+| Swap of the order, the multicast, the detector | 0.11 to 0.13, 0.12 to 0.13, 0.32 to 0.34 s |
+| Removal of a leader that crashes silently in a swap | 2.31 to 2.34 s |
+| Removal of 50 silent crashes, which include all coordinators | 3.78 to 3.79 s |
