@@ -101,6 +101,9 @@ A takeover stalls its host for about 50 ms, as a crash shows. Waiting for about 
 | **The heartbeat of 20 ms, a suspicion at 25, and 40 ms of running time** | The table above: stalls of 98, 147, 151 and 140. An undisturbed host wakes exactly as before |
 | The same with the former estimate of the running time | `starvedHostKeepsItsDelegateDuringACollection` failed. A late sample counted for 2 ms, so a host that ran for 2 ms in 20 seemed to run for 4. It now counts for 1 ms |
 
+The earlier suspicion moved `burstBesideASlowHostKeepsItsGoodputWithAThirdOfTheSeeds` from three passing seeds to two. In one seed, a single gap of 35 ms made a standby wake a few more times, without a takeover,
+and the goodput went from 73 to 61%. The other eight did not change. A suspicion at 40 ms gives that seed its 73% back, and with 33 ms of running time it passes `DelegateTest`. It detects a pause 8 ms later, so we did not keep it.
+
 On 250 machines of two cores, the timeout of 100 ms had caused 23 takeovers. 17 of them fell within 400 ms, which looks like one injected fault. The others were on single hosts, and took up to 871 ms.
 A shorter timeout would add to those, so a heartbeat that is late by less than 100 ms raises the timeout to twice that gap for 10 s. Only the simulator has tested that.
 

@@ -52,7 +52,7 @@ and the messages that they had taken waited for that. The senders' resend timeou
 | **Restore no node with an overdue probe** | A bug: the former leader still counted as responsive, so the next demotion gave it its roles back. Not measured by itself |
 | Demote in the `Recover` command every node that has ignored a probe for half of the timeout | Not built. A saturated group would lose many nodes that are only late |
 | A new leader demotes every overdue node for 240 ms, while its predecessor is overdue too | 231 over a p99 of 77, of which one cold turn took 37 ms. But a zone without the leader then stalled for 261: its nodes did not all become leaves, and a third of the nodes is the limit for those. Not kept |
-| **The leader demotes a zone of at least two nodes once all of them are overdue** | It covers both cases, and changes nothing in a group without zones |
+| **The leader demotes a zone of at least two nodes once all of them are overdue** | One run of two cuts on 16 busy cores with 11% steal time: 202 and 192 over a p99 of 63. The rejoins stalled for 214 and 230 |
 
 One run of the file with the first two rows, on 32 cores with 12% steal time, stalled for 50, 61 and 68 ms over a p99 of 82. Its rejoins stalled for 140, 548 and 593,
 with a [takeover timeout](takeover-stalls.md#a-shorter-takeover-timeout) that was too short for its cold members.
