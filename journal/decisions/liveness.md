@@ -108,6 +108,8 @@ We suspect the leaves, each of whose compressed runs becomes a block. The simula
 
 ## The review's counts
 
+These are of that time. [The recount of 0.4.0](mechanism-counts.md) has 12 notions of silence and 5 of a reachable majority.
+
 | Kind | 54a3ae6 | Now |
 | --- | --- | --- |
 | Time constants in `membership` and its five successors | 66 | 3, and 13 methods of `TimingConfig` |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The manual's samples are tested one by one, in a checkout. Nobody had followed it from the README, with only the distribution.
+The manual's samples are tested one by one, in a checkout. This trial follows it from the README, with only the distribution.
 
 ## Method
 

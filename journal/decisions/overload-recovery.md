@@ -83,7 +83,7 @@ In a benchmark of 300,000/s with 68 refusals, all were `BACKPRESSURE` between 0.
 
 ## The count of flow controls
 
-The aim was at most 6 of 18. By the same judgment there are 19, and none was deleted.
+The aim was at most 6 of 18. By the same judgment there are 19, and none was deleted. An [independent recount](mechanism-counts.md) of the final code has the same total.
 
 | Job | Controls |
 | --- | --- |
