@@ -1,0 +1,96 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedSubscriber;
+import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.platform.NodeDisk;
+import org.baton.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Subscribers start at one position, 5 s behind a stream of 3 MB/s. Their only archive has the last
+ * 4 MiB in memory, and reads a batch of 2 MiB in 200 ms, which is 3.5 times the live rate.
+ */
+class LaggingSubscribersTest {
+  private static final int MESSAGES_PER_SECOND = 300;
+  private static final Workload.Settings LOAD =
+      new Workload.Settings(MESSAGES_PER_SECOND, 1, 1, 40_000, 0, 0);
+  private static final Duration DISK_LATENCY = Duration.ofMillis(200);
+  private static final long INITIAL_LAG_MESSAGE_COUNT = 5L * MESSAGES_PER_SECOND;
+  private static final Duration WARM_UP_TIME = Duration.ofSeconds(3);
+  private static final Duration CATCH_UP_TIME = Duration.ofSeconds(10);
+  private static final ClusterSettings SETTINGS =
+      ClusterSettings.of(3)
+          .withBuffers(8 << 20, 32 << 20)
+          .withArchive(new ClusterSettings.Archive(1, 8 << 20));
+
+  @Test
+  void oneSubscriberCatchesUp() {
+    assertCatchesUp(1, DISK_LATENCY);
+  }
+
+  @Test
+  void fourSubscribersCatchUpOnADiskWithFourTimesTheRate() {
+    assertCatchesUp(4, DISK_LATENCY.dividedBy(4));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "O47: an archive reads the same entries from its disk for each lagging subscriber",
+      failure = "\\[subscribers that lag by over 1 s\\] Expecting empty but was: .*")
+  void fourSubscribersCatchUp() {
+    assertCatchesUp(4, DISK_LATENCY);
+  }
+
+  /** Asserts the lags only after the run has passed all of its other checks. */
+  private static void assertCatchesUp(int subscriberCount, Duration diskLatency) {
+    List<Long> lagMessageCounts = new ArrayList<>();
+    RestartScripts.runScript(
+        SETTINGS,
+        cluster -> lagMessageCounts.addAll(measureLags(cluster, subscriberCount, diskLatency)));
+    assertThat(lagMessageCounts)
+        .filteredOn(it -> it > MESSAGES_PER_SECOND)
+        .as("subscribers that lag by over 1 s")
+        .isEmpty();
+  }
+
+  private static List<Long> measureLags(
+      Cluster cluster, int subscriberCount, Duration diskLatency) {
+    cluster.forbidEvictions();
+    NodeDisk disk =
+        RestartScripts.getDisk(cluster, RestartScripts.listArchiving(cluster).getFirst());
+    disk.setUsualLatencyMillis(0.1);
+    disk.setExtraLatencyNanos(diskLatency.toNanos());
+    cluster.getWorkload().start(LOAD);
+    cluster.runFor(WARM_UP_TIME);
+    cluster.getReaders().saveStates(1);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getReaders().saveStates(0);
+    long startIndex = getDeliveredIndex(cluster);
+    Scripts.awaitCondition(
+        cluster,
+        "the initial lag",
+        () -> getDeliveredIndex(cluster) > startIndex + INITIAL_LAG_MESSAGE_COUNT,
+        RestartScripts.TIMEOUT);
+    List<SimulatedSubscriber> subscribers =
+        Stream.generate(cluster.getReaders()::startSubscriber).limit(subscriberCount).toList();
+
+    cluster.runFor(CATCH_UP_TIME);
+
+    // A subscriber that has failed or stalled would be another bug.
+    assertThat(subscribers)
+        .allMatch(it -> it.findFailure().isEmpty() && it.getLastIndex() > startIndex + INITIAL_LAG_MESSAGE_COUNT);
+    return subscribers.stream().map(it -> getDeliveredIndex(cluster) - it.getLastIndex()).toList();
+  }
+
+  private static long getDeliveredIndex(Cluster cluster) {
+    return Scripts.getLeader(cluster).getApplication().getLastIndex();
+  }
+}
