@@ -95,3 +95,6 @@ With ten subscribers and three archives, one archive always has at least four.
 | Keep the last batches from disk for the other subscribers, and serve the one furthest behind first | They converge, and then cost one read together. It removes the cause |
 | Move a subscriber that is not gaining to another archive | Triples the budget with three archives, and no more |
 | More memory | Tolerates a longer pause, with the same limit behind it |
+
+**Test.** `LaggingSubscribersTest` starts subscribers at one position, 5 s behind, on an archive whose reads have 3.5 times the live rate. One subscriber is current after 10 s, and so are four on a disk
+with four times the rate. Four on the first disk are then 7 s behind, which is the expected failure. It is no limit of the disk: all four need the same entries, and one read of them would suffice.

@@ -36,3 +36,5 @@ modules. The same crashes would still stop the group a few milliseconds later. I
 A member that stopped *before* a leave or an eviction was requested no longer counts for the next view ([H33](H33-leave-beside-stopped-follower.md)).
 
 **Tests.** `UndeliveredViewTest.majorityOfTheDeliveredViewContinues` is run 1, and is expected to fail. `groupRefusesSendsAndRestartsWithoutALoss` checks what is promised.
+
+The known issues list this bug as O49, because O10 there names the missed speed targets.

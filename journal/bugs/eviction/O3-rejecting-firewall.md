@@ -22,3 +22,4 @@ now count as simultaneous. A follower's exit is proven by its host, and still re
 
 **A test that this fix broke.** `KnownFailureTest` demanded a view without a killed member after 1 s, and its timing was changed. The original is restored as an expected failure,
 and passes for a member that shares its host. By the first row above, no system passes it and also tolerates resets for 1 s. The guarantees promise 1.5 s.
+The known issues list that delay as O50, because O3 there names an eviction.

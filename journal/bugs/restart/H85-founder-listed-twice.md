@@ -10,4 +10,7 @@ All five directories are intact, and nothing is lost.
 The rest is from reading. `ArchivePolicy.isPromotable` keeps a learner out while a former identity of its directory votes. But `RecordKeeper.listFormerIds` reports only identities that the *view record* lists,
 and until the first view is prepared, that record has the views of the earlier generation. It lacks the founder's new identity.
 
-**Not tried.** Also reporting the identities that vote in the current membership, and a script for the sequence. The force that the message names was not run on this seed.
+**Not tried.** Also reporting the identities that vote in the current membership. The force that the message names was not run on this seed.
+
+**Test.** `ReturningFounderTest` crashes the founder once three others have restored their snapshots, and all members once its new identity is a voter in its record. One of 20 seeds then waits, for the earlier identity alone,
+so the expected failure tries seeds until one does. With the second crash after the removal of that identity, all 20 restart. A crash of the founder after only one or two others never listed it twice, in 30 runs.

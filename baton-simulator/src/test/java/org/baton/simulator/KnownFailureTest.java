@@ -76,7 +76,7 @@ final class KnownFailureTest {
   @Test
   @KnownIssue(
       value =
-          "O3: a killed member that is alone on its host is removed after 1.5 s, because a firewall's resets look the same",
+          "O50: a killed member that is alone on its host is removed after 1.5 s, because a firewall's resets look the same",
       failure = "Expecting actual: 1\\.\\d+S to be less than or equal to: 1S")
   void pausedMemberResumesIntoTheRemovalOfAMemberThatHasJustDied() {
     assertThat(measureRemovalAfterAPause(ClusterSettings.of(5)))

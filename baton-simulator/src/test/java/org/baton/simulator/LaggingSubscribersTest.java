@@ -86,7 +86,10 @@ class LaggingSubscribersTest {
 
     // A subscriber that has failed or stalled would be another bug.
     assertThat(subscribers)
-        .allMatch(it -> it.findFailure().isEmpty() && it.getLastIndex() > startIndex + INITIAL_LAG_MESSAGE_COUNT);
+        .allMatch(
+            it ->
+                it.findFailure().isEmpty()
+                    && it.getLastIndex() > startIndex + INITIAL_LAG_MESSAGE_COUNT);
     return subscribers.stream().map(it -> getDeliveredIndex(cluster) - it.getLastIndex()).toList();
   }
 

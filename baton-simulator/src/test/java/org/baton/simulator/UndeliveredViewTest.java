@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 final class UndeliveredViewTest {
   @Test
   @KnownIssue(
-      value = "O10: the survivors cannot tell whether a crashed member delivered the view",
+      value = "O49: the survivors cannot tell whether a crashed member delivered the view",
       failure = "timeout of .* for: removal of the crashed members")
   void majorityOfTheDeliveredViewContinues() {
     Scripts.assertPasses(
