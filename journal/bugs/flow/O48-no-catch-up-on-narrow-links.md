@@ -30,10 +30,10 @@ The batches have 512 KiB. The rates are those after the cap, as multiples of the
 | Two, on different archives | One each with `mesh` and `striped-tree` | 1.0 to 1.07 | Stays |
 | Two, on the same archive | The same | 0.68, while two archives are idle | Rises by 0.32 s per second |
 
-So it needs no `mesh`. It needs a lag beyond the host's memory: with the full log of 256 MiB, the hosts only had to fetch what they had skipped, and were current 20 to 30 s after the cap.
+So it needs no `mesh`. It needs a lag beyond the host's memory: with the full log of 256 MiB, the hosts only had to fetch what they had skipped, and were current 20 to 35 s after the cap.
 The real stream filled that log in 13 s, so we reduced it to 12 MiB. Two effects add up:
 
-- **A limit.** A saturated archive sent 1.35 copies beside its part of the live traffic. A single reader got 75 to 85% of that, because it requests the next batch only when the last one is complete.
+- **A limit.** A saturated archive sent 1.35 copies beside its part of the live traffic. A reader with its own archive got 75 to 80% of that. By the code, that is because it requests the next batch only when the last one is complete.
   A catch-up at 1.3 times the stream therefore needs 1.3 / 0.8 + 1.3 = 2.9 times the stream. [The manual](../../../docs/archive.md#reading-the-history) had promised one at any capacity above two copies, and now states this limit.
 - **A defect, O48.** Two hosts select the same archive by their ids, and stay there. `HistoryReader` changes its source only after a batch of over 0.5 s, or 1 s if it had just been doubled, and halves the batches until they take less.
   It never compares its rate with the stream's. One archive serves two hosts only with 2 + 1.3 times the stream.
