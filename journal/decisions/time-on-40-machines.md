@@ -163,6 +163,10 @@ The catch-up and the failover are better, although the new build had the worse m
 In its control run, the median machine computed on 2.8 cores (protocol 0.88 with its polling, callbacks 0.63, codec 0.21, senders 0.21, compilers 0.14), sent 49 MB/s in 3,900 packets/s, lost 0.4, and was idle on 4.7.
 The swaps changed the worst member's p99 in their windows by +60, −92, −18, −62, −19, −20 and +20 ms. The control's own windows had 73 to 194 ms.
 
+## Without polling, and with the faster failover
+
+The questions: do the release's last changes, which end the delegate's polling, lengthen the batch interval by its followers' cost and shorten the takeover, keep the latency, the swaps and the market open on real noisy hosts?
+
 ## What stands in the way
 
 | Obstacle | Measurement |
