@@ -96,3 +96,10 @@ Our first change made a lagging node count as a reason for a waiver. The logs sh
 - Above 16 nodes, multicast is judged by its median. Probing every relay every 10 ms would cost the leader 80,000 frames a second at 400 nodes.
 - The added 2.5 to 3.4 ms of two swaps, above, has had no profile.
 - No comparison has run on more than 40 real members or 24 simulated nodes with a slow module.
+
+## A verdict that waited for the trial
+
+A faster failover made `moduleThatBlocksTheThreadFor50MsIsRefused` fail. With more seeds, 4 of 12 committed that module. The leader found the regression after one second, but reported a verdict only once the module
+had passed its trial. The module made each leader slow, so the leader was demoted first, and its successor began a new comparison. That went on for up to 17 s, until a leader had one window in which the handlers took under a third of its thread, or no time left.
+
+A regression now aborts the swap at once, and only an acceptance waits for the trial. All of 80 seeds abort, and the test has twelve. We did not also judge the handlers' share over the whole trial, because no seed needed it.

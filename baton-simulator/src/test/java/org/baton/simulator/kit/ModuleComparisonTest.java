@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A module that is clearly slower is refused or rolled back, and no other one is. */
 final class ModuleComparisonTest {
@@ -127,10 +128,12 @@ final class ModuleComparisonTest {
   }
 
   /** Such handlers delay the live module and the probes as much as the candidate. */
-  @Test
-  void moduleThatBlocksTheThreadFor50MsIsRefused() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void moduleThatBlocksTheThreadFor50MsIsRefused(long seed) {
     Scripts.assertPasses(
-        5,
+        seed,
+        ClusterSettings.of(5),
         cluster -> {
           var module =
               new DelayingModule(

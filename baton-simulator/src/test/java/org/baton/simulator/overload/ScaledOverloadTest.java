@@ -50,8 +50,10 @@ final class ScaledOverloadTest {
   @Test
   @Tag("search")
   @KnownIssue(
-      value = "O46: the goodput is below 70% after a slow link has recovered",
-      failure = "Expecting empty but was: \\[(goodput: with a backlog, [^,]*(, )?)+\\]")
+      value = "O46: the goodput is 50 to 69% after a slow link has recovered",
+      failure =
+          "Expecting empty but was: \\[(goodput: with a backlog, "
+              + "the median member delivered [56]\\d% of its best rate(, )?)+\\]")
   void burstBesideASlowHostKeepsItsGoodput() {
     assertThat(
             listSlowHostViolations().stream().filter(it -> it.check().equals("goodput")).toList())

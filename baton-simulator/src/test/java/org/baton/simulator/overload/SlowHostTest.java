@@ -51,7 +51,7 @@ final class SlowHostTest {
   @KnownIssue(
       value = "O10: this seed misses its goodput, and its quiet sender's latency",
       failure =
-          "Expecting empty but was: \\[((goodput: with a backlog, |quiet_sender_latency: |delivery_gap: )[^,]*(, )?)+\\]")
+          "Expecting empty but was: \\[((goodput: with a backlog, |quiet_sender_latency: )[^,]*(, )?)+\\]")
   void overloadSeed120Passes() {
     assertThat(listSeed120Violations()).isEmpty();
   }

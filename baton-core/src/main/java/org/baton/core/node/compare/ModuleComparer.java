@@ -198,7 +198,7 @@ public final class ModuleComparer {
   /**
    * Returns the leader's verdict on the trial, once there is one. A rollback needs none.
    *
-   * @param isWorking the modules have shown that they work, however slowly
+   * @param isWorking the modules have shown that they work, which only a regression does not need
    */
   public Optional<Verdict> pollVerdict(PendingSwap swap, boolean isWorking) {
     if (requireNonNull(state).getLevel() < PendingSwap.COMPARISON_LEVEL
@@ -208,14 +208,15 @@ public final class ModuleComparer {
     }
     if (verdict == null && trial != null && trialJudges.isEmpty()) {
       startJudges(swap);
-    } else if (verdict == null && trial != null && isWorking) {
+    } else if (verdict == null && trial != null) {
       Optional<String> regression =
           swap.modules().stream().flatMap(this::streamRegression).findFirst();
       long overtimeNanos = platform.nanoTime() - trialStartNanos - swap.proposal().shadowNanos();
-      if (regression.isPresent()
-          || overtimeNanos > MAX_UNDECIDED_NANOS
-          || (overtimeNanos >= 0
-              && trialJudges.values().stream().allMatch(RegressionJudge::isAcceptable))) {
+      boolean isAcceptable =
+          overtimeNanos > MAX_UNDECIDED_NANOS
+              || (overtimeNanos >= 0
+                  && trialJudges.values().stream().allMatch(RegressionJudge::isAcceptable));
+      if (regression.isPresent() || (isWorking && isAcceptable)) {
         verdict = new Verdict(regression, createComparisons(swap));
         trialJudges.clear();
       }
