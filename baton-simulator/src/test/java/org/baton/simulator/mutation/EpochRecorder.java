@@ -1,5 +1,6 @@
 package org.baton.simulator.mutation;
 
+import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
+import org.baton.core.block.NamedRuns;
 import org.baton.core.service.GroupLog;
 import org.baton.core.service.Lanes;
 import org.baton.core.slot.EpochStart;
@@ -117,7 +119,12 @@ public final class EpochRecorder implements BiFunction<Long, String, List<String
                             block.getFirstSequence(run),
                             block.getMessageCount(run)))
                 .toList();
-        epoch.blocks().add(new RecordedEpoch.RecordedBlock(last.writerId(), sequence, runs));
+        boolean isNamed =
+            IntStream.range(0, runs.size()).anyMatch(run -> block.getTag(run) != NamedRuns.UNNAMED);
+        byte[] namedBytes = isNamed ? ByteBufUtil.getBytes(block.getBytes()) : new byte[0];
+        epoch
+            .blocks()
+            .add(new RecordedEpoch.RecordedBlock(last.writerId(), sequence, runs, namedBytes));
       }
     }
     EPOCHS.put(key, new RecordedEpoch(node, epoch.start(), epoch.slots(), epoch.blocks()));

@@ -127,7 +127,11 @@ public final class EpochReplay implements BiFunction<Long, String, List<String>>
                       new Block.RunHeader(
                           it.senderId(), it.firstSequence(), it.messageCount(), 0, 0))
               .toList();
-      blocks.put(id, Block.assemble(id, runs, Compression.NONE, ByteBuffer.allocate(0)));
+      blocks.put(
+          id,
+          block.namedBytes().length > 0
+              ? Block.parseCopy(ByteBuffer.wrap(block.namedBytes()))
+              : Block.assemble(id, runs, Compression.NONE, ByteBuffer.allocate(0)));
     }
     List<GroupLog.Events> subscribers = new ArrayList<>();
     InvocationHandler services =

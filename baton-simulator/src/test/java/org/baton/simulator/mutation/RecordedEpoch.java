@@ -19,8 +19,12 @@ import org.baton.spi.codec.Codec;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record RecordedEpoch(Peer node, byte[] start, List<byte[]> slots, List<RecordedBlock> blocks) {
-  /** A block without its messages. */
-  record RecordedBlock(long writerId, long sequence, List<RecordedRun> runs) {}
+  /**
+   * A block without its messages.
+   *
+   * @param namedBytes the whole block if it has a named run, whose execution reads more; else empty
+   */
+  record RecordedBlock(long writerId, long sequence, List<RecordedRun> runs, byte[] namedBytes) {}
 
   record RecordedRun(long senderId, long firstSequence, int messageCount) {}
 
