@@ -167,11 +167,39 @@ The swaps changed the worst member's p99 in their windows by +60, −92, −18, 
 
 The questions: do the release's last changes, which end the delegate's polling, lengthen the batch interval by its followers' cost and shorten the takeover, keep the latency, the swaps and the market open on real noisy hosts?
 
+Commit 82570bc4, on a sixth set, about as noisy as the fourth: the median machine lost 9 to 12%, and four to five lost 32 to 47%. Each figure is one run.
+The limit had a median p50 of 26 ms before these runs and 21 after them. Its slowest origins took its median p99 to 1,554 and 200 ms; for the median origin's messages, that was 63 and 48.
+
+| `forty_hosts.json` with its seven swaps, ms | p50: half of the hosts | 90% | The last | p99: half | 90% | The last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Queueing | 4.3 | 4.6 | 5.4 | 15 | 24 | 48 |
+| Multicast | 9.3 | 14.6 | 22 | 37 | 70 | 102 |
+| Ordering | 6.4 | 8.1 | 9.1 | 29 | 37 | 46 |
+| Vote | 11.1 | 11.9 | 13.5 | 33 | 55 | 181 |
+| Sync, of which the disk took 2.1 | 5.3 | 7.7 | 8.1 | 24 | 28 | 34 |
+| Delivery | 1.0 | 1.7 | 3.5 | 7 | 20 | 86 |
+| All | 40 | 49 | 61 | 83 | 144 | 296 |
+
+The median machine computed on 1.9 cores (callbacks 0.68, protocol 0.53, senders 0.24, codec 0.23, compilers 0.18), lost 0.9, and was idle on 4.4; the kernel had the rest. Polling had cost the protocol threads 0.35 cores.
+A delivery took 0.69 CPU-s per million, against 0.85 for level 1 on the fourth set, whose latency was 46 and 92 ms.
+
+The swaps changed the worst unaffected member's p99 by +120, +19, +3, −12, +34, −11 and −131 ms, against a control run whose windows had 104 to 298 ms. **The first jar is the largest again,** as in every earlier run, so that is not noise.
+The control's median host had 38 and 81 ms. In it, a machine that lost 43% fell over 10 s behind from second 42 on.
+
+| Market open | Result |
+| --- | --- |
+| Delivered in the burst | 640,000/s on the median host, and over 630,000 on 37 of the 40 |
+| The median host's p50 and p99 | 42 and 166 ms. 15 s after the burst, its p50 was 38 ms |
+| Hosts that were still 8 to 16 s behind then | Three. One of them lost 34% of its time, and counts as unaffected, because the checker excuses only the worst four |
+| The stall when the leader's host is killed in a swap | 94 ms |
+| Limits missed | Seven: both p99s, the swaps' duration (13.4 s), the gap and the recovery on that host, and also the goodput and the quiet senders' p99 |
+
+Every invariant held in all three runs, and no running member was evicted. **The direct log carries the burst on a noisy set,** where the relays had delivered 80%. So we did not run the [window's candidate](window-on-noisy-hosts.md).
+
 ## What stands in the way
 
 | Obstacle | Measurement |
 | --- | --- |
-| The path has 1.3 to 1.7 times the limit's median | 33 against 19 to 25 ms. A slot costs the leader 2.75 ms, of which the frames are a small part ([relays](relays.md)), so the batch interval is 5.5 ms, and three stages wait for it |
-| On noisy machines, the burst waits for the window | 80% on the fourth set, with 3.3 idle cores and 65 MB/s on the median machine |
-| The first jar may still cost a swap's window | +60 ms here, and the largest of the seven on four hosts too |
-| A host that loses a third of its time falls seconds behind | 2.7 s in the last market open. It now catches up |
+| The path has 1.5 to 1.9 times the limit's median | 40 against 21 to 26 ms. A slot costs the leader 2.75 ms, of which the frames are a small part ([relays](relays.md)), and three stages wait for the batch interval |
+| The first jar costs a swap's window | +60 and +120 ms here, and the largest of the seven on four hosts too |
+| A host that loses a third of its time falls behind in a burst | 16 s in the last market open. It needed about a minute to catch up |
