@@ -180,10 +180,10 @@ The limit had a median p50 of 26 ms before these runs and 21 after them. Its slo
 | Delivery | 1.0 | 1.7 | 3.5 | 7 | 20 | 86 |
 | All | 40 | 49 | 61 | 83 | 144 | 296 |
 
-The median machine computed on 1.9 cores (callbacks 0.68, protocol 0.53, senders 0.24, codec 0.23, compilers 0.18), lost 0.9, and was idle on 4.4; the kernel had the rest. Polling had cost the protocol threads 0.35 cores.
+The median machine computed on 1.9 cores (callbacks 0.68, protocol 0.53, senders 0.24, codec 0.23, compilers 0.18), lost 0.9, and was idle on 4.4; the kernel had the rest. With polling, the protocol threads took 0.88 on the fifth set.
 A delivery took 0.69 CPU-s per million, against 0.85 for level 1 on the fourth set, whose latency was 46 and 92 ms.
 
-The swaps changed the worst unaffected member's p99 by +120, +19, +3, −12, +34, −11 and −131 ms, against a control run whose windows had 104 to 298 ms. **The first jar is the largest again,** as in every earlier run, so that is not noise.
+The swaps changed the worst unaffected member's p99 by +120, +19, +3, −12, +34, −11 and −131 ms, against a control run whose windows had 104 to 298 ms. **The first jar is the largest again,** as on the fifth set and on four hosts, so that is probably not noise.
 The control's median host had 38 and 81 ms. In it, a machine that lost 43% fell over 10 s behind from second 42 on.
 
 | Market open | Result |
