@@ -4,6 +4,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 
 ## Decisions
 
+- [A thousand members on the new message path](decisions/a-thousand-members.md)
 - [What an application can do to Baton's threads](decisions/application-threads.md)
 - [When a message is accepted](decisions/archive-acceptance.md)
 - [The archive's file format](decisions/archive-format.md)
@@ -53,6 +54,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Restart from a local checkpoint](decisions/local-checkpoints.md)
 - [The local socket](decisions/local-socket.md)
 - [Logging that cannot block](decisions/logging.md)
+- [The mechanisms and the size of the core, recounted](decisions/mechanism-counts.md)
 - [The daemon's config file and its graceful leave](decisions/member-daemon.md)
 - [The member's JVM](decisions/member-jvm.md)
 - [Memory over 520 swaps](decisions/memory-over-many-swaps.md)
@@ -64,6 +66,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Multicast overlays](decisions/multicast-overlays.md)
 - [Named senders](decisions/named-senders.md)
 - [Emulating the network of a scenario](decisions/network-emulation.md)
+- [The newcomer test](decisions/newcomer-test.md)
 - [A node's memory](decisions/node-memory.md)
 - [The host as the unit of networking](decisions/nodes.md)
 - [Observability](decisions/observability.md)
@@ -95,6 +98,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [The simulator: what it models, and how well it finds bugs](decisions/simulator.md)
 - [A lagging node skips ahead](decisions/skipping-ahead.md)
 - [What a turn and a slot cost](decisions/slot-cost.md)
+- [Followers set the rate of slots too](decisions/slot-rate.md)
 - [The stages of a message](decisions/stage-latency.md)
 - [Transfer of snapshots and jars](decisions/state-transfer.md)
 - [Members without state](decisions/stateless-members.md)
@@ -111,6 +115,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Transport: the event loop, stalls and handshakes](decisions/transport-connections.md)
 - [The cost of a frame, and what limits a group on one machine](decisions/wake-up-cost.md)
 - [Limits and weakened checks](decisions/weakened-checks.md)
+- [The window on hosts that keep pausing](decisions/window-on-noisy-hosts.md)
 - [Zones](decisions/zones.md)
 
 ## Bugs: api
@@ -181,6 +186,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A majority waited 16 s for a node that had skipped](bugs/eviction/H80-skipped-blocks-delay-a-pull.md)
 - [A member ended as `LEFT` without its last messages](bugs/eviction/L9-leaver-misses-messages.md)
 - [L9: `LEFT` after a dropped backlog](bugs/eviction/L9-left-after-close.md)
+- [O1: a removal waited for the hung disk of a new archive member](bugs/eviction/O1-hung-disk-of-a-successor.md)
 - [O1: a removal is late while the leader keeps changing (open)](bugs/eviction/O1-leader-churn.md)
 - [A crash left the view after 6 to 7 s at round trips of 500 to 600 ms](bugs/eviction/O1-long-round-trips.md)
 - [A partial partition delayed the new leader](bugs/eviction/O1-partial-partition.md)
@@ -208,7 +214,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [H39: throughput collapses under steal time](bugs/flow/H39-collapse-under-steal.md)
 - [Slow callbacks that sent built an unbounded backlog](bugs/flow/H61-slow-callbacks-that-send.md)
 - [H83: deliveries stop on a dense machine once most members read the history](bugs/flow/H83-history-readers-stall-a-dense-machine.md)
-- [H84: overload seed 120 does not recover (open)](bugs/flow/H84-overload-seed-120.md)
+- [H84: a new leader granted the whole window to every sender](bugs/flow/H84-overload-seed-120.md)
 - [Overloads that miss speed targets](bugs/flow/O10-overload-misses.md)
 - [Several slow members of one host never caught up](bugs/flow/O10-slow-members-of-one-host.md)
 - [A slow member was evicted by another host's limit](bugs/flow/O2-foreign-limit.md)
@@ -223,6 +229,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A host behind one delayed link kept the only leaf](bugs/flow/O33-sole-accuser-keeps-the-leaf.md)
 - [A starved or distant leader kept leading](bugs/flow/O41-slow-leader.md)
 - [Quiet senders waited behind large messages](bugs/flow/O42-large-messages.md)
+- [Hosts do not catch up after a capped link (open)](bugs/flow/O48-no-catch-up-on-narrow-links.md)
 - [A joiner that lagged by 5 s never entered the view](bugs/flow/O5-lagging-joiner.md)
 - [Repetitions and fenced messages used up a sender's credit for good](bugs/flow/credit-of-dropped-runs.md)
 - [A crashed leader's last checkpoint ended the suspension of slow modules](bugs/flow/stale-checkpoint-ends-suspension.md)
@@ -250,6 +257,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [H72: a restart never completed if only a slow disk had the last entries](bugs/restart/H72-slow-source-of-the-last-entries.md)
 - [H77: one slow disk delays a restart that the others could complete](bugs/restart/H77-slow-disk-delays-a-restart.md)
 - [H8: a restored member reported index 0](bugs/restart/H8-restored-member-reports-no-position.md)
+- [H85: a restart's first view listed one directory as two voters](bugs/restart/H85-founder-listed-twice.md)
 - [L1: one directory counted for two members](bugs/restart/L1-one-directory-one-member.md)
 - [L13: the last member to leave had the only copy](bugs/restart/L13-last-member.md)
 - [L14: old copies of a whole host formed a second group](bugs/restart/L14-old-copy-of-a-host.md)
@@ -338,6 +346,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [W2: a repeated swap request had a wrong outcome](bugs/swap/W2-repeated-requests.md)
 - [W3: rollbacks installed the wrong module](bugs/swap/W3-wrong-rollback-target.md)
 - [W8: a full history dropped the newest automatic rollback](bugs/swap/W8-history-drops-newest-rollback.md)
+- [`module verify` depended on real time](bugs/swap/verify-on-a-busy-machine.md)
 
 ## Bugs: transport
 
