@@ -5,6 +5,7 @@ import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.assertNoGroupForms;
 import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.readRecord;
 import static org.baton.simulator.RestartScripts.restart;
 import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
@@ -12,6 +13,9 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.baton.core.state.ViewRecord;
 import org.baton.core.storage.record.MemberRecord;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -19,6 +23,8 @@ import org.baton.simulator.cluster.ProgressCheck;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A data directory counts for one member, whichever identities, name and address it has. */
 final class DirectoryIdentityTest {
@@ -109,6 +115,31 @@ final class DirectoryIdentityTest {
           cluster.getDirectories().swapAddresses(archives.get(0), voter);
           assertNoGroupForms(cluster, restart(cluster, early));
           restart(cluster, List.of(voter));
+        });
+  }
+
+  /** H85. A view on one host restarts only with a directory for each of its voters. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40, 80, 90, 100, 110, 120, 160, 200})
+  void firstViewListsTheDirectoryOfARejoinedFounderOnce(int crashDelayMillis) {
+    runScript(
+        RestartScripts.createSettings(5).withHostCount(1),
+        cluster -> {
+          losePower(cluster, cluster.listRunning());
+          List<SimulatedMember> members = restart(cluster, List.copyOf(cluster.getMembers()));
+          Predicate<SimulatedMember> hasEntered = it -> it.getStatus().archive().generation() > 1;
+          awaitCondition(cluster, () -> members.stream().anyMatch(hasEntered), TIMEOUT);
+          SimulatedMember founder = members.stream().filter(hasEntered).findAny().orElseThrow();
+          members.forEach(it -> cluster.getFaults().slowDisk(it, Duration.ofMillis(20), FOREVER));
+          cluster.runFor(Duration.ofMillis(crashDelayMillis));
+
+          losePower(cluster, List.of(founder));
+          SimulatedMember successor = cluster.getFaults().restart(founder);
+          Supplier<ViewRecord> readView = () -> readRecord(cluster, successor).view();
+          awaitCondition(cluster, () -> readView.get().hasVoter(successor.getSelf().id()), TIMEOUT);
+
+          assertThat(readView.get().views().getLast().voters()).doesNotContain(founder.getSelf());
+          RestartScripts.restartAll(cluster);
         });
   }
 

@@ -13,18 +13,17 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Milestone;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /**
  * The member that restarts a group on one host crashes before the first view, and returns. Then all
- * members crash. About one seed in 20 then waits for both of its identities.
+ * members crash. The next restart must not wait for both of its identities (H85).
  */
 final class ReturningFounderTest {
   private static final int CONTROL_SEED_COUNT = 8;
 
-  /** The search ends with the first failure. */
-  private static final int MAX_SEED_COUNT = 100;
+  /** About one seed in 20 showed H85. */
+  private static final int SEED_COUNT = 100;
 
   private static final ClusterSettings SETTINGS = RestartScripts.createSettings(5).withHostCount(1);
 
@@ -44,12 +43,9 @@ final class ReturningFounderTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "H85: the first view lists the founder's directory as two voters",
-      failure = "the restart waits only for the founder's earlier identity")
   void groupRestartsWhileItsFirstViewIsPrepared() {
     runSeeds(
-        MAX_SEED_COUNT,
+        SEED_COUNT,
         cluster -> {
           SimulatedMember founder = crashAndRestartFounder(cluster);
           SimulatedMember successor = cluster.getMembers().get(founder.getIndex());

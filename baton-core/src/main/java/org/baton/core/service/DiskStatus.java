@@ -7,8 +7,8 @@ import java.util.List;
  *
  * @param recordedRevision the revision of the view record that it has synced in this generation, or
  *     0
- * @param formerIds the earlier identities of its data directory that are voters in the view record,
- *     oldest first
+ * @param formerIds the earlier identities of its data directory that are voters in the view record
+ *     or in the membership, oldest first
  * @param failed a write has lately failed, or has not returned
  * @param markedRevision the revision of its {@code RecordMarker} in this generation, or 0
  * @param unwritable it can store neither the record nor a marker

@@ -152,7 +152,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
         archiver.awaitsEndMark(durability) ? durability.getRevision() - 1 : Long.MAX_VALUE;
     return new DiskStatus(
         Math.min(records.getSyncedRevision(), maxRevision),
-        records.listFormerIds(durability.record()),
+        records.listFormerIds(durability.record(), requireNonNull(roster)),
         records.hasFailed() || archiver.hasFailed(),
         records.getMarkedRevision(durability.getGeneration()),
         records.isUnwritable(),

@@ -16,6 +16,7 @@ import org.baton.core.storage.segment.DiskQueue;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class RecordKeeper {
   private @Nullable MemberRecord latest;
   private @Nullable MemberRecord formerIdsRecord;
   private @Nullable ViewRecord formerIdsView;
+  private @Nullable Roster formerIdsRoster;
   private List<Long> formerIds = List.of();
   private @Nullable MemberRecord synced;
   private ViewRecord.@Nullable Version markedVersion;
@@ -148,21 +150,23 @@ public final class RecordKeeper {
   }
 
   /**
-   * Returns the earlier identities among the voters of {@code view}, unless they have promised to
-   * ignore its generation.
+   * Returns the earlier identities among the voters of {@code view} or {@code roster}, unless they
+   * have promised to ignore the generation of {@code view}. Until a restart prepares its first
+   * view, only {@code roster} has its voters.
    */
-  @SuppressWarnings("ReferenceEquality") // Both records are immutable.
-  List<Long> listFormerIds(ViewRecord view) {
+  @SuppressWarnings("ReferenceEquality") // The compared objects are immutable.
+  List<Long> listFormerIds(ViewRecord view, Roster roster) {
     if (latest == null || latest.getFencedGeneration() > view.version().generation()) {
       return List.of();
     }
     // Each turn asks, and the answer takes a pass over the voters for each identity.
-    if (view != formerIdsView || latest != formerIdsRecord) {
+    if (view != formerIdsView || roster != formerIdsRoster || latest != formerIdsRecord) {
       formerIdsView = view;
+      formerIdsRoster = roster;
       formerIdsRecord = latest;
       formerIds =
           latest.memberIds().stream()
-              .filter(id -> id != local.self().id() && view.hasVoter(id))
+              .filter(id -> id != local.self().id() && (view.hasVoter(id) || roster.isVoter(id)))
               .toList();
     }
     return formerIds;
