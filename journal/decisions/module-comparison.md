@@ -102,4 +102,4 @@ Our first change made a lagging node count as a reason for a waiver. The logs sh
 A faster failover made `moduleThatBlocksTheThreadFor50MsIsRefused` fail. With more seeds, 4 of 12 committed that module. The leader found the regression after one second, but reported a verdict only once the module
 had passed its trial. The module made each leader slow, so the leader was demoted first, and its successor began a new comparison. That went on for up to 17 s, until a leader had one window in which the handlers took under a third of its thread, or no time left.
 
-A regression now aborts the swap at once, and only an acceptance waits for the trial. All of 80 seeds abort, and the test has twelve. We did not also judge the handlers' share over the whole trial, because no seed needed it.
+We first let every regression abort the swap at once. A module that orders nothing was then called too slow, instead of getting the trial's reason, and two tests failed. Now only a regression with an occupied thread does not wait. All of 80 seeds abort, and the test has twelve. We did not also judge the handlers' share over the whole trial, because no seed needed it.

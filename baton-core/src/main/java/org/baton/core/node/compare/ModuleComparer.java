@@ -198,7 +198,7 @@ public final class ModuleComparer {
   /**
    * Returns the leader's verdict on the trial, once there is one. A rollback needs none.
    *
-   * @param isWorking the modules have shown that they work, which only a regression does not need
+   * @param isWorking the modules have shown that they work, however slowly
    */
   public Optional<Verdict> pollVerdict(PendingSwap swap, boolean isWorking) {
     if (requireNonNull(state).getLevel() < PendingSwap.COMPARISON_LEVEL
@@ -210,7 +210,7 @@ public final class ModuleComparer {
       startJudges(swap);
     } else if (verdict == null && trial != null) {
       Optional<String> regression =
-          swap.modules().stream().flatMap(this::streamRegression).findFirst();
+          swap.modules().stream().flatMap(spec -> streamRegression(spec, isWorking)).findFirst();
       long overtimeNanos = platform.nanoTime() - trialStartNanos - swap.proposal().shadowNanos();
       boolean isAcceptable =
           overtimeNanos > MAX_UNDECIDED_NANOS
@@ -224,8 +224,13 @@ public final class ModuleComparer {
     return Optional.ofNullable(verdict);
   }
 
-  private Stream<String> streamRegression(ModuleSpec spec) {
-    return Stream.ofNullable(requireNonNull(trialJudges.get(spec.kind())).findRegression())
+  /**
+   * The trial names the cause for a module that does not work. One that occupies the thread has the
+   * leader demoted before its trial ends, so that regression does not wait.
+   */
+  private Stream<String> streamRegression(ModuleSpec spec, boolean isWorking) {
+    RegressionJudge judge = requireNonNull(trialJudges.get(spec.kind()));
+    return Stream.ofNullable(isWorking || judge.hasOccupiedThread() ? judge.findRegression() : null)
         .map(reason -> spec + " is too slow: " + reason);
   }
 

@@ -90,6 +90,7 @@ final class RegressionJudge {
   private int windowCount;
   private int score;
   private boolean wasOnTime;
+  private boolean hasOccupiedThread;
   private long lastLimitNanos;
   private boolean needsFrequentProbes;
   private @Nullable String regression;
@@ -209,6 +210,7 @@ final class RegressionJudge {
     } else if (score == 0 && trialBaseline != null) {
       total = new Period(nowNanos);
     }
+    hasOccupiedThread = occupiesThread;
     wasOnTime = !samples.isEmpty() && !isLateWindow;
     lastLimitNanos = limitNanos;
     lackedInstance = false;
@@ -221,6 +223,11 @@ final class RegressionJudge {
   /** Tells whether only the gaps between the probes may explain the last window. */
   boolean needsFrequentProbes() {
     return needsFrequentProbes;
+  }
+
+  /** Tells whether the candidate's handlers occupied a protocol thread in the last window. */
+  boolean hasOccupiedThread() {
+    return hasOccupiedThread;
   }
 
   @Nullable String findRegression() {
