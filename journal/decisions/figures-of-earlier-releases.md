@@ -1,7 +1,6 @@
 # Figures of earlier releases
 
-These figures were in [Performance](../../docs/performance.md) until 0.4.0. That page keeps the old ones that nothing has replaced:
-1,000 machines, the other systems, and memory over many swaps.
+These figures were in [Performance](../../docs/performance.md) until 0.4.0. That page keeps the old ones that nothing has replaced.
 
 ## A development build of 0.4.0: faults
 
@@ -235,3 +234,177 @@ ordered 300,000 random 200-byte messages per second (`--rate 50000 --memory-only
 | Swap of the order, the multicast, the detector | 0.11 to 0.13, 0.12 to 0.13, 0.32 to 0.34 s |
 | Removal of a leader that crashes silently in a swap | 2.31 to 2.34 s |
 | Removal of 50 silent crashes, which include all coordinators | 3.78 to 3.79 s |
+
+## Figures that the last builds of 0.4.0 replaced
+
+Latencies are the worst member's, in ms, on one 32-core machine unless stated. CPU is CPU-seconds per million deliveries.
+
+### Four hosts
+
+Forty members on four hosts, at 300,000 FIX messages/s with microbursts. Each cell has seeds 51, 52 and 53. The second command evaluates the control run, which has no swaps.
+
+```sh
+bin/baton scenario run scenarios/four_hosts.json --seed 51 --output-directory /tmp/four_hosts
+bin/baton scenario check /tmp/four_hosts/control    # after removing the events and limits from its scenario.json
+```
+
+| Control run | p50 | p99 | CPU | Refused sends, of 21 million | Steal time, % |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 26.5, 22.7, 26.4 | 294, 52.4, 89.7 | 1.23, 1.17, 1.18 | 25, 66, 12 | 1.5, 0.1, 0.1 |
+| d9e68acc | 4.5, 7.9, 5.4 | 11.9, 25.4, 12.7 | 1.25, 1.29, 1.27 | 1, 3, 0 | 0.1, 11.3, 3.0 |
+| Goal | 4 | 8 | 0.6 | 0 | |
+| Roofline | 2.3, 2.4, 2.5 | 3.4, 3.6, 3.7 | | | |
+
+Every run delivered the full rate without an eviction, and exited with 3. A delivery takes 7% more CPU time than in 0.3.0.
+The *roofline* is a C program that orders, votes and syncs the same 42 MB/s on four nodes of the same machine, without TLS, compression or followers.
+
+| [Stage](../../docs/monitoring.md#latency) on the median host, seed 51 | Queueing | Multicast | Ordering | Vote | Sync | Delivery |
+| --- | --- | --- | --- | --- | --- | --- |
+| p50 | 0.5 | 0.3 | 0.8 | 0.3 | 1.5 | 0.3 |
+| p99 | 1.7 | 2.3 | 2.5 | 1.5 | 5.0 | 1.4 |
+
+Named senders, subscribers and the other features of level 2 add no measurable cost while unused. These runs are the same file without events, for 40 s, with seed 51 and under 0.4% steal time.
+Each build ran with its own scenario runner, and the figures include every other change between the two commits.
+
+| | p50 | p99 | CPU | Refused sends, of 12 million |
+| --- | --- | --- | --- | --- |
+| 22902924, at feature level 1 | 5.3, 4.7, 4.7 | 15.8, 10.7, 10.3 | 1.37, 1.37, 1.34 | 1, 0, 0 |
+| c4317b00, at level 2 | 4.6, 4.9, 4.5 | 10.9, 11.0, 10.4 | 1.30, 1.31, 1.29 | 0, 0, 0 |
+
+### Swaps
+
+What each swap of those runs adds to the p99 of its window, against the control run. The goal is 2 ms.
+
+| Swap | 0.3.0 | d9e68acc | Its median | Its duration, s |
+| --- | --- | --- | --- | --- |
+| Detector, from the first jar | 499, 588, 966 | 13.1, −2.6, 37.3 | 13.1 | 0.84 to 0.88 |
+| Order, from a jar | 341, 212, 252 | 2.3, −16.9, 11.5 | 2.3 | 0.64 to 0.65 |
+| Multicast, from a jar | 225, 163, 235 | 2.7, −17.8, 7.4 | 2.7 | 0.56 to 0.60 |
+| Order, built in | 58, 31, 46 | 1.5, −13.8, 7.1 | 1.5 | 0.58 |
+| Multicast, built in | 161, 26, 24 | −6.9, 6.3, 9.6 | 6.3 | 0.53 to 0.54 |
+| Detector, built in | 36, 34, 26 | −2.8, 8.7, 8.6 | 8.6 | 0.73 to 0.74 |
+| All three, built in | 113, 73, 135 | 7.0, 16.4, 10.7 | 10.7 | 0.74 to 0.75 |
+| The whole run's p99 | 261, 3,490, 409 | 14.5, 15.7, 24.5 | | |
+| Its refused sends | 181, 327, 21 | 1, 0, 0 | | |
+| Its steal time, % | 9.8, 6.9, 1.6 | 2.0, 5.2, 15.0 | | |
+
+Steal time differed between each run and its control run, so the noise is as large as most of the medians.
+
+### Faults
+
+Three runs each of `scenarios/host_faults.json`: 40 members on five hosts at 300,000 FIX messages/s, with 16 MiB of application state.
+A [stall](../../docs/scenarios.md#limits) is what the fault adds to the highest latency of the unaffected members. In the release's first run, a backlog prevented the measurement of most stalls.
+
+| Stall, ms | 0.3.0 | 4a533748 | Goal |
+| --- | --- | --- | --- |
+| A delegate is paused for 1 s | –, 390, 335 | 213, 219, 225 | 150 |
+| The leader is paused for 1 s | –, 382, 322 | 194, 184, 181 | 150 |
+| An archive member is paused for 1 s | –, 20, 10 | 7, 20, 32 | 150 |
+| A delegate is killed | –, 164, 196 | 75, 32, 52 | 50 |
+| The leader is killed | –, 264, 438 | 124, 62, 66 | 75 |
+| The leader leaves | 2,649, 138, 210 | 89, 63, 40 | 25 |
+| The leader's host is killed in a swap | 2,105, 192, 141 | 84, 86, 76 | 100 |
+| The removed members rejoin | –, 713, 825 | 175, 108, 76 | 50 |
+| The p99 without faults | 17,985, 93, 35 | 31, 17, 11 | 10 |
+| The longest join, s | Unfinished in each run | 11.6, 1.8, 2.2 | 10 |
+| CPU | 1.25, 1.31, 1.22 | 1.40, 1.37, 1.35 | |
+| Steal time, % | 21.4, 4.6, 0.0 | 9.3, 0.0, 0.0 | |
+
+No running member was evicted. Every run missed the 5 s for the p99 to return to 10 ms after the rejoin; only the last run of 4a533748 returned, after 5.8 s.
+In the third pair, a delivery takes 11% more CPU time than in 0.3.0, although the later build has a cheaper recorder in its scenario runner.
+
+### A rolling upgrade
+
+Three runs of `scenarios/rolling_upgrade.json` took 20 members on five hosts from commit 22902924 (feature level 1) to c4317b00, at 300,000 FIX messages/s.
+The longest stalls were 145, 268 and 139 ms, against a limit of 250 and a goal of 50. No unaffected member refused a send after the first 10 s.
+
+### 400 members on 40 machines
+
+Single runs of commit 8ee64845, on eight-core virtual machines with round trips of 1.5 ms and seven archives, started as in [scenarios](../../docs/scenarios.md#several-machines).
+The median machine had 4 to 6% steal time, and the worst 23 to 33%. The roofline ran on the same machines, before and after.
+
+| | 300,000/s with seven swaps | `market_open_400` | Roofline, two runs |
+| --- | --- | --- | --- |
+| Delivered, messages/s | 299,900 | 647,000 in the burst, on every host | 300,000 |
+| The median host's p50 and p99 | 33, 81 | 36, 100 | 19, 38; 25, 104 |
+| The worst unaffected member's p99 | 90 | 197 in the burst, and 321 outside | 90; 137 |
+| The longest swap, s | 1.0 | 1.5 | |
+
+No running member was evicted. The swaps changed their windows' p99 by −92 to +60 ms against a control run whose windows had 73 to 194 ms. The loss of the leader's host in a swap stalled the market open for 161 ms.
+That file misses two limits: 80 ms for the p99, and 5 s for the recovery, which took 9.5.
+
+The machines decide much of this. On a set with a median steal time of 13% and up to 60%, commit f8da5dc2 delivered 518,000 of the burst's 650,000/s, and cleared the backlog 9 s after it. That build had a slower route for the log.
+
+### Zones
+
+`scenarios/three_zones.json` runs 18 members on nine hosts at 50,000 FIX messages/s, with an emulated delay of 2 ms between hosts, and cuts off each zone in turn. One run of commit c4317b00, on 16 cores of a busy machine, lost nothing.
+Each zone had the leader when it was cut off, and the others stalled for 241, 335 and 275 ms, against a goal of 250. The rejoins of six new processes stalled them for 417 to 478 ms.
+
+### 400 members on one machine
+
+`bin/baton scenario run scenarios/one_machine_400.json` misses its rate. In one run of a development build, with 9% steal time, the processes started in 188 s and delivered 70,000 to 195,000 of 300,000 messages/s.
+Deliveries stopped in second 52, after two changes of the leader. The invariants of that run are not known.
+
+### Slow hosts
+
+`bin/baton scenario run scenarios/starved_open.json` runs 40 members as ten hosts, with FIX payloads.
+Two hosts get 12 and 17% of their CPU time from seconds 20 and 24 to 55. The load is 400,000 messages/s from second 20, and 300,000 from second 28.
+Steal time was under 1%. Commit 5cd34994 precedes the work on latency in the tables above.
+
+| | 0.3.0 | 5cd34994 |
+| --- | --- | --- |
+| The median member's messages/s, seconds 33 to 55 | 130,000, 242,000, 251,000 | 301,000, 303,000, 303,000 |
+| The worst unaffected member's p99 during the faults, ms | Not measurable, 1,820, 2,248 | 113, 104, 108 |
+| Its p99 outside the faults, ms | 24,830, 4,429, 15,032 | 56, 56, 56 |
+| Running members that were evicted | 8, 8, 8 | 0, 0, 0 |
+| The starved hosts are within 1 s of the others | Not by the end | 10 to 11 s after the faults |
+| The worst member's p99 in a typical second at 150,000 messages/s, before the faults, ms | 36, 34, 31 | 66, 63, 71 |
+
+The release also broke `rejoin_as_new_member` in each run. The file's limits of 30 and 60 ms are missed. The last row has not been measured again since the delegates' collections, its only known cause, were shortened.
+
+Later builds have only single runs, which also miss their limits. All but the last are reduced, and ran on 16 cores:
+
+| Scenario | Result |
+| --- | --- |
+| `starved_shapes`, 18 members at 100,000/s | The p99 in a fault is 110 ms, against a limit of 75, and 33 ms outside |
+| The even split of `faults_at_peak`, 12 members at 150,000/s | Sends resume after 3.6 s, against 2 |
+| `overload`, on 32 cores | 557,000 to 815,000/s, and 418,000 in the second of the leading delegate's crash. Goodput is 68%, against the file's 70%; its other limits hold |
+
+### 1,000 machines (0.1.0)
+
+One run of `scenarios/machines_1000.json`, at commit 5d4aa3d, with 50,000 FIX messages/s. 975 machines had one core, and one had eight. 24 with
+two cores started 10 s earlier, so that they became the coordinators; a coordinator's 2,000 TLS handshakes overload one core.
+Four earlier runs (`journal/decisions/separate-machines.md`), each on older code, missed the 5 s for a removal.
+
+| | Target | Result; latency is the median member's |
+| --- | --- | --- |
+| Formation, with those 10 s | | 37 s |
+| Swaps of the order, the multicast, the detector and the order | 2 s | 2.2, 2.2, 2.3, 2.7 s |
+| Removal of a leader that falls silent in the last swap, on the last member | 5 s | 4.1 s |
+| Removal of 50 members that fall silent at once | 5 s | 3.8 s |
+| p50 and p99 with the default modules | | 122, 220 ms |
+| Under `grid`, until the first crash | | 240, 1,600 ms |
+| Under `grid`, after it | Recovery in 5 s, and no refusals | 1,200, 6,000 ms, without recovery. Some members refuse sends |
+
+### Against other systems (0.1.0)
+
+```sh
+bin/baton benchmark --members 32 --no-tls --archive-members 0 --warm-up 3 --duration 8 --output-directory /tmp/plain
+```
+
+Thousands of incompressible messages/s of 782 B from uniform senders, in three rounds on one 32-core machine. Baton's rate keeps its p99
+below 100 ms. JGroups 5.5.7 has no latency limit, TLS or disk, and runs its faster sequencer for each size. The *relay* is a C program that only forwards bytes down TCP trees.
+Release 0.1.0 delivered before the sync.
+
+| | 8 members | 32 members | 100 members |
+| --- | --- | --- | --- |
+| Relay, with 2 or 4 trees | 2,114, 2,325, 2,216 | 824, 937, 977 | 309, 305, 297 |
+| JGroups | 611, 748, 735 | 116, 143, 143 | 34, 40, 41 |
+| Aeron Cluster 1.49.3, one round | 331 | 112 | Not run |
+| **Baton without TLS and archive** | 796, 1,047, 1,167 | 74, 485, 487 | 93, 104, 105 |
+| Median, times JGroups (target) | 1.4 (2) | 3.4 (5) | 2.6 (10) |
+| Median, of the relay | 45% | 50% | 34% |
+| **Baton with TLS, and three archives on one disk** | 432, 444, 432 | 214, 304, 292 | 35, 35, 48 |
+| Median, times JGroups | 0.6 | 2.0 | 1.0 |
+
+The round with 74 had the most steal time. At 100 members, the rate of JGroups was still rising when its run ended.
