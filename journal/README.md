@@ -275,6 +275,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A lagging member skipped a message after its source archive was rebuilt](bugs/restart/L7-reused-archive-name.md)
 - [O14: a founder that stopped before its first view could not found again](bugs/restart/O14-founder-cannot-found-again.md)
 - [O34: the checker took a reverted forced generation for an ancestor](bugs/restart/O34-checker-and-reverted-generations.md)
+- [R2: a member stayed in an old view once](bugs/restart/R2-member-stays-in-an-old-view.md)
 - [W14: a restart said that no intact view record had answered, although two had](bugs/restart/W14-restart-denies-intact-records.md)
 - [A subscriber reported trimmed history at a restart, although nothing was trimmed](bugs/restart/subscriber-at-an-empty-slot.md)
 
