@@ -102,3 +102,36 @@ Three passing tests of `ScaledOverloadTest` became expected failures (O46), with
 | `SeedTest.smallLogsStallNoSender` | An expected failure of [H81](../bugs/shared-memory/H81-full-log.md) | New timing leads its seed into the open case. Two attempts at a fix failed |
 | `LongRoundTripTest`, a crashed leader at 600 ms | Thirty moments of the crash instead of one | Three of twelve moments are late |
 | The simulator's leak check | Waits up to a minute, instead of 50 ms | A starved process runs its last codec tasks seconds after its end |
+
+## Changes since ac7ade67
+
+A model that wrote none of them read every modified or deleted test and scenario up to f371e6f9, and the changes of the simulator and the scenario runner. It also made [the last check of the promises](independent-check-of-0.4.0.md).
+
+| Test or check | Change | Verdict |
+| --- | --- | --- |
+| `ScaledOverloadTest` | The last passing test of the goodput beside a slow link became an expected failure | **Weakened:** all three matched any percentage, so a fall to 5% would have passed. Since 11a178f6, only 50 to 69% match, as in O46's row |
+| `SlowHostTest.overloadSeed120Passes` | Its expected failure also matched `delivery_gap` | **Weakened** without need: the seed has no such gap at 9ea993cc (run). Reverted in 11a178f6 |
+| `SeedTest.smallLogsStallNoSender` | A passing seed became an expected failure of H81 | Justified as a record, with the same seed and an exact failure, but a regression of that seed. Four other seeds of small logs still must pass |
+| `LongRoundTripTest`, a crashed leader at 600 ms | One passing moment became an expected failure over thirty | Justified: the manual promises the deadline only up to 400 ms, where five cases still demand it. But it stops at the first late seed, and also matches a leader that is never removed |
+| `ModuleProcessTest` | Forces the restart of a view of one, and waits for the durable mark | Justified: it forces only if every member names that cause, and every accepted message must still be in the archives. A new case reaches that state on purpose |
+| The simulator's leak check | Waits up to a minute | As strict: a leak remains after any wait. It no longer shows a late release |
+| The simulator's control reads | At most 256 KiB of one connection in a turn, in runs with costs | Justified: `ReadBufferSelector` has that limit. The simulator then ends the turn's reads of all control connections, which is harsher than the transport |
+| `HandlerWatchdog` | Charges CPU time, and no longer counts a wait for a lock as a sleep | As strict in its verdict. A handler that waits for a lock is abandoned after 5 s instead of 100 ms |
+| Timeouts of the command's, the distribution's and the monitor's tests, `EmbeddingTest`, `PythonClientTest`, the scenario runner's join | 10 s to 7 minutes became 1 to 20 minutes | As strict: they only end a hang, and none is a promised time. `PythonClientTest` runs the same files, one at a time |
+| `FrameWriterTest` | 30 s instead of 300 ms | As strict: the client reads no further, so a writer that shows no progress blocks for ever |
+| `ReleaseFilesTest`, `SimulatorCommandsTest` | The tag `search` | As strict: `bin/verify` runs them in a job of their own |
+| `PlantedBugTest` | Searches in parallel | As strict: the same seeds, the first detection, and the control without the bug |
+| `PollingBudgetTest` | Deleted | Justified: the polling is gone |
+| `UpgradeDriver` | Stops a member's sends 100 ms before it leaves | Justified by the manual's steps. The scenario no longer has sends that race with a leave |
+| `machines_1000.json` | Four members on a host, the leader's whole host is killed, and the multicast swap is to `grid` | The same limits, and a larger fault. But it has 250 nodes instead of 1,000, and no longer swaps to the next module in turn |
+| `ModuleComparisonTest`, `WarmUpTest`, `SlotCostTest`, `NodeMemoryTest`, `DocumentationTest`, the recording of epochs, `schema.txt`, two renamed issues | More seeds, cases and messages; new signatures | As strict, or stricter |
+
+The [reproduction scripts](founding-authorization.md#the-reproduction-scripts) were compared with the originals again, with their later edits. The table there lists every edit, and none makes a check that cannot fail.
+
+| Edit | Verdict |
+| --- | --- |
+| `fault_runner` | Only its two calls of `found` changed. Its faults and its checker are the originals. It founds without an authorization, so it does not test that step |
+| `known_20` (L13) | The control now forces, and compares the recovered index. The case itself still passes after any wait that names the force, so it shows that a force is needed, not that the restart works |
+| L2 | The same verdict, with the script's other trigger. The trigger by timing no longer runs |
+| W5 | Starts the fourth member only if the log names it as the one missing archive. The comparison of the indexes is the same, but in that branch the joiner's disk takes part |
+| L8, H7, H11, H6, H13, O7 | Only the setup changed |
