@@ -46,6 +46,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [The cost of measuring](decisions/harness-cost.md)
 - [History checking](decisions/history-checking.md)
 - [Huge pages](decisions/huge-pages.md)
+- [An independent check of release 0.4.0](decisions/independent-check-of-0.4.0.md)
 - [An independent check of level 2](decisions/independent-check-of-level-2.md)
 - [An independent check of the short path](decisions/independent-check-of-the-short-path.md)
 - [Joining and founding](decisions/joining.md)
