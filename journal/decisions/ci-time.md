@@ -104,3 +104,6 @@ Reading found three more: 15 waits with Awaitility's default of 10 s, a wait of 
 
 To imitate a hypervisor, a script stopped each JVM of a test for a mean of 30 ms after every 60 ms. The swap tests of the runtime and of the command, the order book, `DistributionTest` and
 the upgrade to a patched release passed. `RollingUpgradeTest` passed once, and failed once because a daemon left on a signal that the test had not sent, in the second in which the script's shell exited.
+
+With the concurrent jobs, two complete runs on 32 cores took 19 min 44 s and 18 min 35 s, both beside other tests. The simulator's job is the longest, at 16 minutes after a build of under three.
+`bin/package` is not part of the checks, and was broken for some commits without notice.
