@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.baton</groupId>
   <artifactId>baton-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Baton</name>
   <description>Group communication whose protocols are replaced under traffic.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.baton</groupId>
     <artifactId>baton-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>baton-socket</artifactId>

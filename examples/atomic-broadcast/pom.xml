@@ -18,7 +18,7 @@
     <dependency>
       <groupId>org.baton</groupId>
       <artifactId>baton-spi</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
       <scope>provided</scope>
     </dependency>
   </dependencies>

@@ -8,7 +8,7 @@
   <name>Example: order book</name>
 
   <properties>
-    <baton.version>0.4.0</baton.version>
+    <baton.version>0.5.0</baton.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>

@@ -6,10 +6,13 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.baton.core.platform.Release;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs two builds in one group, on real processes, and checks every invariant. */
 @Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -51,9 +54,10 @@ class UpgradeScenarioTest {
 
   @TempDir Path directory;
 
-  @Test
-  void previousReleaseIsUpgradedWhileItRuns() throws Exception {
-    Path oldBuild = buildPreviousRelease();
+  @ParameterizedTest
+  @MethodSource("streamEarlierLevels")
+  void previousReleaseIsUpgradedWhileItRuns(int level) throws Exception {
+    Path oldBuild = buildLevel(level);
 
     assertThat(
             runScenario(
@@ -61,9 +65,10 @@ class UpgradeScenarioTest {
         .contains("the group is at feature level " + Release.CURRENT.maxLevel());
   }
 
-  @Test
-  void mixWithThePreviousReleaseRestartsFromDisk() throws Exception {
-    Path oldBuild = buildPreviousRelease();
+  @ParameterizedTest
+  @MethodSource("streamEarlierLevels")
+  void mixWithThePreviousReleaseRestartsFromDisk(int level) throws Exception {
+    Path oldBuild = buildLevel(level);
 
     assertThat(
             runScenario(
@@ -82,11 +87,14 @@ class UpgradeScenarioTest {
         .contains("started from disk", "the group is at feature level " + NextRelease.LEVEL);
   }
 
+  static IntStream streamEarlierLevels() {
+    return IntStream.range(Release.CURRENT.minLevel(), Release.CURRENT.maxLevel());
+  }
+
   /** Skips the test in a checkout without the history. */
-  private static Path buildPreviousRelease() throws Exception {
+  private static Path buildLevel(int level) throws Exception {
     Path home = Path.of(System.getProperty("baton.home"));
-    String level = Integer.toString(Release.CURRENT.minLevel());
-    var builder = new ProcessBuilder(home.resolve("bin/build-level").toString(), level);
+    var builder = new ProcessBuilder(home.resolve("bin/build-level").toString(), "" + level);
     Process process = builder.redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assumeFalse(process.waitFor() == MISSING_COMMIT_EXIT_CODE, output);

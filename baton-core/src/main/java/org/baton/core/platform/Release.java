@@ -12,7 +12,7 @@ public record Release(String version, int minLevel, int maxLevel) {
   /** The level of all data that names none. */
   public static final int FIRST_LEVEL = 1;
 
-  public static final Release CURRENT = new Release(Baton.getVersion(), FIRST_LEVEL, 2);
+  public static final Release CURRENT = new Release(Baton.getVersion(), FIRST_LEVEL, 3);
 
   public boolean supportsLevel(int level) {
     return minLevel <= level && level <= maxLevel;
