@@ -263,6 +263,7 @@ public final class Follower {
     boolean isInLog;
     synchronized (reader) {
       fetchedNanos = beforeCommitNanos;
+      seenNanos = beforeCommitNanos;
       isInLog = state.end() > readPosition && reader.refresh(state.end());
     }
     for (StreamRecord record : records) {
