@@ -1,8 +1,9 @@
 /*
  * Founding a group (FoundingAuthorization, Founder, FoundingRecord): concurrent founders, crashes,
- * joins and one emptied directory.
+ * joins and FAULTS emptied directories.
  *
  * An operator authorizes member 0 once, and a supervisor repeats every founder's command for ever.
+ * With REPEATED_AUTHORIZATION, the operator authorizes every start, so only the seeds can stop one.
  * With MEMORY_ONLY, a crash erases everything but an authorization that is not yet consumed.
  *
  * A founder's participants are its seeds and itself. A request and its reply are one step, and the
@@ -60,12 +61,12 @@ hidden byte i, j, canFinish, singleGroup, foundingSucceeds;
 #define isAsked (ballots[founder] != 0 && hasBit(getParticipants(founder), member) && \
   (member == founder || hasBit(confirmations[founder], founder)))
 
-#if defined(BUG_FOUND_WITHOUT_AUTHORIZATION)
-#define canSeedsAuthorize true
-#elif defined(MEMORY_ONLY) && !defined(BUG_SEEDS_AUTHORIZE_MEMORY_ONLY)
-#define canSeedsAuthorize false
+#if defined(BUG_FOUND_WITHOUT_AUTHORIZATION) || defined(REPEATED_AUTHORIZATION)
+#define mayFound true
+#elif defined(BUG_SEEDS_AUTHORIZE)
+#define mayFound (isAuthorized[founder] || getParticipants(founder) != 1 << founder)
 #else
-#define canSeedsAuthorize (getParticipants(founder) != 1 << founder)
+#define mayFound isAuthorized[founder]
 #endif
 
 inline endAttempt(index) {
@@ -141,7 +142,7 @@ active proctype runSystem() {
 #ifdef BUG_START_AFTER_PROMISES
     :: isPhaseComplete && histories[founder] == 0 -> d_step { startGroup() }
 #else
-    :: isPhaseComplete && !isRecording[founder] && (isAuthorized[founder] || canSeedsAuthorize) ->
+    :: isPhaseComplete && !isRecording[founder] && mayFound ->
       isRecording[founder] = true;
       confirmations[founder] = 0
     :: isPhaseComplete && isRecording[founder] && histories[founder] == 0 -> d_step { startGroup() }

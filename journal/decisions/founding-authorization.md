@@ -26,6 +26,21 @@ so it blocks no later founder. That is also the first moment at which it knows w
 The step refuses a directory with a history. So a program that calls it at every start fails at its first ordinary restart, long before it loses a disk.
 Nothing can stop the same mistake in a memory-only group, and a copy of the file is a second authorization. An expiry would narrow that, but would make the wall clock decide a safety rule.
 
+## Seeds cannot replace the step
+
+Release 0.4.0 let a founder with a data directory skip the step if another member's directory had no history. The model allowed one emptied directory, and two
+break that rule ([L33](../bugs/restart/L33-emptied-seeds-found-second-group.md)): `BUG_SEEDS_AUTHORIZE` fails after 1,032 states with `FAULTS=2`. Without the exception, three emptied directories of three hold (14,724 states).
+
+| Option for a founder without an authorization, whose seeds are in no group | Result |
+| --- | --- |
+| Found if a majority of the seeds confirms | Rejected. The founder does not know the group's size, and its seeds can be any minority |
+| Found unless the application offers a checkpoint | Rejected. Most applications have none, and it is lost with the disk |
+| Continue if its own directory has recorded it as the founder | Rejected. A backup of that directory would be an authorization for ever |
+| Exit with 1 | Kept for a memory-only founder, and for one without another seed. After a return to a backup, a restart may need the answer of an emptied directory, so it is wrong for the others |
+| Name the step, and continue as a joiner | Chosen for those others |
+
+The seeds' ballots and records stay. They stop a second authorized founder, which the model checks with `REPEATED_AUTHORIZATION`.
+
 ## A founder that is alone
 
 [L27](../bugs/restart/L27-founder-accepts-on-one-disk.md): it accepted messages on its only disk.

@@ -31,8 +31,10 @@ public final class Baton {
    * Starts the first member of a new group, and is the same as {@link #join} if its data directory
    * or a seed knows of one. It waits until every seed runs.
    *
-   * <p>It needs {@link #authorizeFounding}, unless it has a data directory and a seed other than
-   * itself. Otherwise the member terminates as {@link Termination.Cause#FAILED}.
+   * <p>It founds a group only after {@link #authorizeFounding}. Otherwise, if no seed is in a
+   * group, the member terminates as {@link Termination.Cause#FAILED}. With a data directory and
+   * another member as a seed, it first waits as {@link #join} does, and terminates as {@link
+   * Termination.Cause#JOIN_TIMED_OUT}.
    *
    * @throws java.io.UncheckedIOException if the bind address or the data directory is unavailable
    */

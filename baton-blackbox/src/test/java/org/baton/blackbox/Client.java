@@ -363,16 +363,18 @@ final class Client implements Callable<Integer> {
     Thread.ofPlatform().daemon().name(name).start(load);
   }
 
-  /** The seeds' data directories replace an authorization. Only the first process gets one. */
-  private Member startFounder(Incarnation incarnation) {
-    if (dataDirectory != null) {
-      return Baton.found(createConfig(), incarnation);
-    }
-    Path foundingDirectory = outputDirectory.resolve("founding");
-    if (Files.notExists(foundingDirectory)) {
+  /** Only the first process gets an authorization. */
+  private Member startFounder(Incarnation incarnation) throws IOException {
+    Path foundingDirectory =
+        dataDirectory == null ? outputDirectory.resolve("founding") : dataDirectory;
+    Path marker = outputDirectory.resolve("founding-was-authorized");
+    if (Files.notExists(marker)) {
       Baton.authorizeFounding(foundingDirectory);
+      Files.createFile(marker);
     }
-    return Baton.found(createConfig(), incarnation, foundingDirectory);
+    return dataDirectory == null
+        ? Baton.found(createConfig(), incarnation, foundingDirectory)
+        : Baton.found(createConfig(), incarnation);
   }
 
   private MemberConfig createConfig() {

@@ -40,12 +40,14 @@ class SeedsTest {
     String seed = LoopbackResolverProvider.HOST_NAME + ":" + port;
     List<String> addresses =
         LoopbackResolverProvider.ADDRESSES.stream().map(host -> host + ":" + port).toList();
+    Baton.authorizeFounding(directory.resolve("a"));
     Member first = startMember(Baton::found, configureMember("a", addresses.get(0), seed));
     startMember(Baton::join, configureMember("b", addresses.get(1), seed));
     startMember(Baton::join, configureMember("c", addresses.get(2), seed));
     waitUntil(() -> first.getStatus().view().members().size() == 3);
     first.leave().join();
 
+    Baton.authorizeFounding(directory.resolve("d"));
     Member founder = startMember(Baton::found, configureMember("d", addresses.get(0), seed));
     assertJoins(founder, 3);
     founder.leave().join();
@@ -66,6 +68,7 @@ class SeedsTest {
   void founderDoesNotCountItsOwnAnswerAtAnotherAddress() throws IOException {
     int port = findFreePort();
     String seed = "127.0.0.1:" + port;
+    Baton.authorizeFounding(directory.resolve("a"));
     Member founder =
         startMember(
             Baton::found, configureMember("a", seed, seed).advertisedAddress("127.0.0.2:" + port));

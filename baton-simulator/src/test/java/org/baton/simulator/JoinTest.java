@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import org.baton.api.Artifact;
 import org.baton.api.Termination;
+import org.baton.core.member.join.StartMode;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Milestone;
@@ -126,7 +127,7 @@ final class JoinTest {
           cluster.findDisk(0).orElseThrow().replaceFiles(new SimulatedDisk());
           cluster.getFaults().restart(members.get(1));
           SimulatedMember founder =
-              cluster.getFaults().restartAsFounder(members.getFirst(), members);
+              cluster.getFaults().restartAsFounder(members.getFirst(), members, StartMode.FOUND);
           cluster.runFor(Duration.ofSeconds(40));
 
           assertThat(founder.isActive()).isFalse();

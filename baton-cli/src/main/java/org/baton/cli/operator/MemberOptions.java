@@ -59,7 +59,7 @@ final class MemberOptions {
   @Option(
       names = "--found",
       description =
-          "Start a new group, unless the data directory or a seed knows one. It needs 'baton authorize-founding', or a data directory and another member as a seed.")
+          "Start a new group, unless the data directory or a seed knows one. It needs 'baton authorize-founding'.")
   private boolean found;
 
   @Option(

@@ -362,7 +362,14 @@ public final class Cluster {
     return startMember(nodeIndex, seeds, seeds.isEmpty());
   }
 
+  /** An operator authorizes only the first start of a {@code founder}. */
   SimulatedMember startMember(int nodeIndex, List<String> seeds, boolean founder) {
+    StartMode founderMode =
+        nodeIndex == members.size() ? StartMode.FOUND : StartMode.FOUND_IF_AUTHORIZED;
+    return startMember(nodeIndex, seeds, founder ? founderMode : StartMode.JOIN);
+  }
+
+  SimulatedMember startMember(int nodeIndex, List<String> seeds, StartMode mode) {
     MemberConfig config = settings.createConfig(nodeIndex, seeds);
     long id = random.getGenerator().nextLong() | 1;
 
@@ -371,12 +378,7 @@ public final class Cluster {
     long sharedMemoryId = isInOwnContainer(nodeIndex) ? 0 : config.host().hashCode() ^ releaseId;
     String name = inheritedNames.getOrDefault(nodeIndex, config.name());
     Peer self = new Peer(id, name, config.host(), config.advertisedAddress(), sharedMemoryId);
-    // An operator authorizes a node's first start, and only if its seeds cannot.
-    boolean isAuthorized =
-        nodeIndex == members.size() && (seeds.isEmpty() || findDisk(nodeIndex).isEmpty());
-    StartMode founderMode = isAuthorized ? StartMode.FOUND : StartMode.FOUND_IF_AUTHORIZED;
-    SimulatedMember member =
-        new SimulatedMember(this, nodeIndex, self, config, founder ? founderMode : StartMode.JOIN);
+    SimulatedMember member = new SimulatedMember(this, nodeIndex, self, config, mode);
     print(member, "starts");
     incarnations.add(member);
     if (nodeIndex == members.size()) {

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.checker.Fault;
 import org.baton.checker.TimeSpan;
+import org.baton.core.member.join.StartMode;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.NodeDisk;
@@ -107,9 +108,15 @@ public final class FaultInjector {
 
   /** Restarts {@code member} as a founder, whose seeds are the addresses of {@code seeds}. */
   public SimulatedMember restartAsFounder(SimulatedMember member, List<SimulatedMember> seeds) {
+    return restartAsFounder(member, seeds, StartMode.FOUND_IF_AUTHORIZED);
+  }
+
+  /** With {@link StartMode#FOUND}, an operator has authorized another founding. */
+  public SimulatedMember restartAsFounder(
+      SimulatedMember member, List<SimulatedMember> seeds, StartMode mode) {
     count("restart_as_founder", member);
     record(Fault.Kind.RESTART, List.of(member.getIndex()));
-    return cluster.startMember(member.getIndex(), listAddresses(seeds), true);
+    return cluster.startMember(member.getIndex(), listAddresses(seeds), mode);
   }
 
   /** Starts a member at a new address, whose seeds are the addresses of {@code seeds}. */

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.baton.api.Refusal;
+import org.baton.core.member.join.StartMode;
 import org.baton.simulator.Scripts;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SeededRandom;
@@ -35,7 +36,9 @@ final class FoundingTest {
           cluster.runFor(Duration.ofMillis(1));
           cluster.getDirectories().emptyDirectory(members.getFirst());
           SimulatedMember founder =
-              cluster.getFaults().restartAsFounder(members.getFirst(), members.subList(0, 3));
+              cluster
+                  .getFaults()
+                  .restartAsFounder(members.getFirst(), members.subList(0, 3), StartMode.FOUND);
           cluster.runFor(Duration.ofSeconds(40));
 
           assertThat(founder.isActive()).as("has founded a second group").isFalse();
@@ -76,6 +79,33 @@ final class FoundingTest {
           cluster.startMember(1, listAddresses(0, 2), false);
 
           return cluster.getFaults().restartAsFounder(pair.getFirst(), pair);
+        });
+  }
+
+  @Test
+  void emptiedFounderAndItsEmptiedSeedFoundNoSecondGroup() {
+    Scripts.assertPasses(
+        1,
+        createSettings(5),
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(2));
+          List<SimulatedMember> pair = List.copyOf(cluster.getMembers().subList(0, 2));
+          for (SimulatedMember member : pair) {
+            cluster.getFaults().crash(member, false);
+            cluster.runFor(Duration.ofSeconds(10));
+            cluster.getDirectories().emptyDirectory(member);
+          }
+          SimulatedMember seed = cluster.startMember(1, listAddresses(0, 1), false);
+          SimulatedMember founder = cluster.startMember(0, listAddresses(1, 2), true);
+          cluster.runFor(TIMEOUT);
+
+          assertThat(founder.isActive()).as("has founded a second group").isFalse();
+          for (SimulatedMember member : List.of(founder, seed)) {
+            assertThat(member.isRunning()).as("%s waits for its group", member).isTrue();
+            cluster.getFaults().crash(member, false);
+            cluster.runFor(Duration.ofMillis(1));
+            Scripts.awaitCondition(cluster, cluster.getFaults().restart(member)::isActive, TIMEOUT);
+          }
         });
   }
 
@@ -162,7 +192,8 @@ final class FoundingTest {
             cluster.getFaults().crashAfterDiskOperations(victim, operationCount, true);
             Scripts.awaitCondition(cluster, () -> !victim.isRunning(), TIMEOUT);
             cluster.runFor(Duration.ofMillis(1));
-            cluster.startMember(nodeIndex, seeds, nodeIndex == 0);
+            cluster.startMember(
+                nodeIndex, seeds, nodeIndex == 0 ? StartMode.FOUND : StartMode.JOIN);
           });
     }
   }
@@ -180,7 +211,8 @@ final class FoundingTest {
           cluster.getFaults().crash(founder, false);
           cluster.runFor(Duration.ofMillis(1));
 
-          Scripts.awaitCondition(cluster, cluster.startMember(0, seeds, true)::isActive, TIMEOUT);
+          Scripts.awaitCondition(
+              cluster, cluster.startMember(0, seeds, StartMode.FOUND)::isActive, TIMEOUT);
         });
   }
 
@@ -211,13 +243,16 @@ final class FoundingTest {
     assertThat(outcome.totals().get("runs", "converged")).isEqualTo(1);
   }
 
-  /** Starts every member with {@code seeds}, and the first {@code founderCount} as founders. */
+  /** Starts every member with {@code seeds}. The first {@code founderCount} are authorized. */
   private static List<SimulatedMember> startMembers(
       Cluster cluster, List<String> seeds, int founderCount) {
     int memberCount = cluster.getSettings().memberCount();
     cluster.getWorld().getNetwork().addNodes(memberCount);
     return IntStream.range(0, memberCount)
-        .mapToObj(index -> cluster.startMember(index, seeds, index < founderCount))
+        .mapToObj(
+            index ->
+                cluster.startMember(
+                    index, seeds, index < founderCount ? StartMode.FOUND : StartMode.JOIN))
         .toList();
   }
 

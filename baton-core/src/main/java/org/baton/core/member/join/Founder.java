@@ -19,8 +19,8 @@ import org.baton.spi.service.Channel;
  * splitting the records between them. This member goes first in both phases, so that after a crash
  * it recognizes the seeds' records as its own.
  *
- * <p>Without an authorization, this member may be one that has lost its history. Only another
- * member's data directory can rule that out, so without one it stops before anything is recorded.
+ * <p>Without an authorization, this member may be one that has lost its history, and so may its
+ * seeds. It only asks them for a group, and stops before anything is recorded.
  */
 final class Founder {
   private static final int MAX_BACKOFF_ROUNDS = 32;
@@ -32,7 +32,7 @@ final class Founder {
   private final SeedAddresses seeds;
   private final Channel<AdmissionMessage> channel;
   private final Runnable onConsent;
-  private final Consumer<String> onOtherFounder;
+  private final Consumer<String> onJoinInstead;
   private final Consumer<String> onRefusal;
 
   /** The members that have completed the current phase, by the address that was asked. */
@@ -50,7 +50,7 @@ final class Founder {
       SeedAddresses seeds,
       Channel<AdmissionMessage> channel,
       Runnable onConsent,
-      Consumer<String> onOtherFounder,
+      Consumer<String> onJoinInstead,
       Consumer<String> onRefusal) {
     this.local = local;
     this.isAuthorized = isAuthorized;
@@ -60,7 +60,7 @@ final class Founder {
     this.seeds = seeds;
     this.channel = channel;
     this.onConsent = onConsent;
-    this.onOtherFounder = onOtherFounder;
+    this.onJoinInstead = onJoinInstead;
     this.ballot = new FoundingRecord.Ballot(1, self.id());
     this.firstIncarnation = self;
   }
@@ -82,7 +82,7 @@ final class Founder {
     }
     Peer recorded = record.founder().orElse(firstIncarnation);
     if (!recorded.equals(firstIncarnation)) {
-      onOtherFounder.accept(
+      onJoinInstead.accept(
           "%s has recorded %s at %s as the founder, whose group may have a history; start that member with its data directory"
               .formatted(source, recorded, recorded.address()));
     } else if (isRecording ? record.founder().isPresent() : record.promise().equals(ballot)) {
@@ -127,8 +127,10 @@ final class Founder {
       seeds.listAddresses().stream()
           .map(SeedAddresses::createDestination)
           .forEach(this::sendRequest);
-    } else if (!isAuthorized && (isAlone() || local.platform().getDisk().isEmpty())) {
-      onRefusal.accept(describeRefusal());
+    } else if (!isAuthorized) {
+      // A restart may need the answer of an emptied directory, so that member keeps running.
+      boolean canWait = !isAlone() && local.platform().getDisk().isPresent();
+      (canWait ? onJoinInstead : onRefusal).accept(describeRefusal());
     } else if (isRecording) {
       onConsent.run();
     } else {
@@ -144,8 +146,8 @@ final class Founder {
         .getDisk()
         .map(
             disk ->
-                ("founding is not authorized: the data directory %1$s has no history, and no seed other than this member confirms that the group is new."
-                        + " If the group exists, restore that directory or set a seed. To found a new one, run 'baton authorize-founding %1$s' (Baton.authorizeFounding) once")
+                ("founding is not authorized: the data directory %1$s has no history, and no seed is in a group."
+                        + " If the group exists, restore that directory or set one of its members as a seed. To found a new one, run 'baton authorize-founding %1$s' (Baton.authorizeFounding) once, while this member is stopped")
                     .formatted(disk))
         .orElse(
             "founding is not authorized, and no seed is in a group. If the memory-only group exists, set one of its members as a seed."

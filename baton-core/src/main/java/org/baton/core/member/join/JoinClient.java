@@ -3,6 +3,7 @@ package org.baton.core.member.join;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -35,6 +36,7 @@ public final class JoinClient {
   private static final long SEARCH_DELAY_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
   private static final long TIMEOUT_SECONDS = 30;
   private static final int RETRIES_PER_WARNING = 50;
+  private static final int MAX_DESCRIBED_ADDRESSES = 8;
 
   /** Covers a handshake and the transport's backoff, after which a seed repeats its refusal. */
   private static final long REFUSAL_DELAY_NANOS = SECONDS.toNanos(2);
@@ -56,10 +58,12 @@ public final class JoinClient {
 
   private final Map<String, String> refusalsByAddress = new LinkedHashMap<>();
   private final Map<String, Long> refusalNanosByAddress = new HashMap<>();
+  private final Map<String, Long> downNanosByAddress = new HashMap<>();
   private Optional<Long> groupId = Optional.empty();
   private AdmissionMessage.@Nullable Redirect redirect;
   private @Nullable Founder founder;
   private long lastAnswerNanos;
+  private long groupAnswerNanos = Long.MIN_VALUE;
   private long selectionEpoch;
   private long minCreationNanos = Long.MIN_VALUE;
   private int retryCount;
@@ -97,7 +101,7 @@ public final class JoinClient {
    * Runs {@code foundGroup} once every seed has consented, however long that takes. Joins instead
    * if a seed knows of a group or of another founder.
    *
-   * @param isAuthorized if false, only a seed's data directory can show that the group is new
+   * @param isAuthorized if false, this member never founds a group
    */
   public void joinOrFound(boolean isAuthorized, Runnable foundGroup) {
     if (isAuthorized && local.config().seeds().isEmpty()) {
@@ -116,7 +120,7 @@ public final class JoinClient {
             seeds,
             channel,
             onConsent,
-            this::yieldToOtherFounder,
+            this::joinInsteadOfFounding,
             this::failJoin);
     startApplying();
   }
@@ -161,6 +165,7 @@ public final class JoinClient {
 
   public void onPeerDown(Peer peer) {
     if (peer.id() == Network.ANY_ID) {
+      downNanosByAddress.put(peer.address(), clock.getNanos());
       skipAddress(peer.address());
     }
   }
@@ -285,13 +290,44 @@ public final class JoinClient {
 
   private void logDelay() {
     if (founder == null) {
-      LOG.warn("{} is still waiting for admission through {}", self, seeds.getSeeds());
+      LOG.warn(
+          "{} is still waiting for admission through {}: {}",
+          self,
+          seeds.getSeeds(),
+          describeDelay());
     } else {
       LOG.warn(
           "{} founds a group only once every seed runs and reports no history; waiting for {}",
           self,
           founder.listMissingSeeds());
     }
+  }
+
+  private String describeDelay() {
+    long sinceNanos = clock.getNanos() - RETRIES_PER_WARNING * RETRY_NANOS;
+    if (groupAnswerNanos > sinceNanos) {
+      return redirect == null
+          ? "a seed has a data directory of the group, and waits for its restart or for admission"
+          : "the group answers, but its leader %s has not admitted this member"
+              .formatted(redirect.leader());
+    }
+    List<String> causes = new ArrayList<>(refusalsByAddress.values());
+    seeds.listUnresolved().forEach(seed -> causes.add(seed + " does not resolve"));
+    seeds.listAddresses().stream()
+        .filter(address -> !refusalsByAddress.containsKey(address))
+        .limit(MAX_DESCRIBED_ADDRESSES)
+        .map(
+            address ->
+                seeds.describeAddress(address)
+                    + (downNanosByAddress.getOrDefault(address, Long.MIN_VALUE) > sinceNanos
+                        ? " is unreachable"
+                        : " does not answer, so it is in no group itself, or is paused"))
+        .forEach(causes::add);
+    causes.add(
+        hasUsedDirectory
+            ? "the group may need a restart from disk"
+            : "set a member of the group as a seed, or found a new group with 'baton authorize-founding' and --found");
+    return String.join("; ", causes);
   }
 
   /** Asks one address, so that a name for all members does not connect each to every other. */
@@ -364,8 +400,8 @@ public final class JoinClient {
     }
   }
 
-  private void yieldToOtherFounder(String reason) {
-    LOG.info("{} joins instead of founding a group: {}", self, reason);
+  private void joinInsteadOfFounding(String reason) {
+    LOG.warn("{} joins instead of founding a group: {}", self, reason);
     refusalsByAddress.put(self.address(), reason);
     lastAnswerNanos = clock.getNanos();
     founder = null;
@@ -373,17 +409,16 @@ public final class JoinClient {
 
   private void recordAnswer(boolean showsGroup) {
     lastAnswerNanos = clock.getNanos();
+    groupAnswerNanos = lastAnswerNanos;
     knowsOfGroup |= showsGroup;
     founder = null;
   }
 
   private void terminateAfterTimeout() {
-    StringBuilder detail =
-        new StringBuilder(
-            "no member has answered for %d s through the seeds %s"
-                .formatted(TIMEOUT_SECONDS, seeds.getSeeds()));
-    refusalsByAddress.values().forEach(refusal -> detail.append("; ").append(refusal));
-    terminate(Termination.Cause.JOIN_TIMED_OUT, detail.toString());
+    terminate(
+        Termination.Cause.JOIN_TIMED_OUT,
+        "no member has answered for %d s through the seeds %s; %s"
+            .formatted(TIMEOUT_SECONDS, seeds.getSeeds(), describeDelay()));
   }
 
   private void failJoin(String detail) {
