@@ -48,6 +48,10 @@
 #define SKIPS 0 /* 1 lets a member skip to any chosen slot. skip.pml covers who has the blocks. */
 #endif
 
+#ifndef TAKEOVERS
+#define TAKEOVERS 0 /* 1 replaces a member's delegate between any two turns. See takeover.pml. */
+#endif
+
 /* Rounds are numbered in the order of Round.compareTo. The first of an epoch has no election. */
 #define NEW_FIRST_ROUND (OLD_ELECTIONS + 1)
 #define ROUND_COUNT (NEW_FIRST_ROUND + 1 + NEW_ELECTIONS)
@@ -315,6 +319,20 @@ inline skipTo(target) {
   fi
 }
 
+/*
+ * Replica.save and restore. A step of this model is a committed turn, whose frames are sent. The
+ * successor loses only the votes that it has collected, which `slots` lets arrive again.
+ */
+inline takeOver() {
+#ifdef BUG_SUCCESSOR_FORGETS_HELD_SLOTS
+  self.heldIndex = self.executedIndex;
+#endif
+#ifdef BUG_SUCCESSOR_FORGETS_PROMISE
+  self.promisedRound = (isEpochEmpty -> getFirstRound(ownEpoch) : getRound(ownLast));
+#endif
+  finishStep()
+}
+
 /* SlotLog.decide: the index up to which a decision applies to this log, or 0. */
 #ifdef BUG_DECIDE_BY_INDEX
 #define getDecidedPrefix(decision) (getIndex(decision) <= self.lastIndex -> getIndex(decision) : 0)
@@ -436,7 +454,9 @@ active [MEMBER_COUNT] proctype runMember() {
     }
   }
 
-  /* The blocks of the next slot arrive. */
+  :: d_step { TAKEOVERS -> takeOver() }
+
+  /* The blocks of the next slot arrive, or a turn has the budget to hold it. */
   :: d_step { self.heldIndex < self.lastIndex -> self.heldIndex++; finishStep() }
 
   /*

@@ -74,7 +74,9 @@ inline checkViewHandoff() {
 
 inline checkProperties() {
   checkAgreement();
+#ifndef IGNORE_DURABILITY /* Lets a planted bug continue until the order splits. */
   checkDurability();
+#endif
 #if NEW_VOTERS > 0
   checkViewHandoff();
 #endif

@@ -18,6 +18,7 @@ import org.baton.simulator.cluster.ProgressCheck;
 import org.baton.simulator.cluster.SimulatedApplication;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.platform.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -399,6 +400,24 @@ final class DelegateTest {
   @Test
   void successorResumesNoModuleInstance() {
     assertPasses(6, 2, TakeoverScripts::countInstanceStarts);
+  }
+
+  /** Above five nodes only the leader decides, so a node has voted for a round trip of slots. */
+  @Test
+  void successorWithoutATurnBudgetKeepsTheVotesOfItsNode() {
+    assertPasses(
+        12,
+        6,
+        cluster -> {
+          Scripts.setRoundTrip(cluster, Duration.ofMillis(200));
+          cluster.runFor(Duration.ofSeconds(3));
+          SimulatedMember delegate = cluster.listDelegates().getLast();
+          SimulatedProcess successor =
+              TakeoverSituation.listFollowers(cluster, delegate).getFirst().getProcess();
+          successor.exhaustTurnBudget();
+          cluster.getFaults().crash(delegate, false);
+          Scripts.awaitCondition(cluster, () -> cluster.sumCounter("takeovers") == 1, TIMEOUT);
+        });
   }
 
   private static void assertPasses(int memberCount, int hostCount, Consumer<Cluster> script) {

@@ -20,6 +20,7 @@ import org.baton.core.node.health.HealthModule;
 import org.baton.core.node.health.UndurableLimit;
 import org.baton.core.node.liveness.LivenessModule;
 import org.baton.core.node.log.ReplicatedLog;
+import org.baton.core.node.log.SavedReplica;
 import org.baton.core.node.order.EndorserModule;
 import org.baton.core.node.relay.RelayModule;
 import org.baton.core.node.skip.ReplicatedModules;
@@ -292,6 +293,11 @@ public final class NodeStack {
 
   public List<ModuleBindings> describeModules() {
     return stack.getServices().describeModules();
+  }
+
+  /** Returns what a successor would inherit from the last turn, once the node has entered. */
+  Optional<SavedReplica> findSavedReplica() {
+    return delivery.getEpochStart().map(_ -> replicatedLog.saveReplica());
   }
 
   public long getSettledEpoch() {

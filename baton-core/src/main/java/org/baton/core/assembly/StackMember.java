@@ -39,6 +39,7 @@ import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.send.PipelinedSender;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.transfer.SnapshotDelay;
+import org.baton.core.node.log.SavedReplica;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
 import org.baton.core.service.NodeRequest;
@@ -162,6 +163,19 @@ public final class StackMember implements ManagedMember {
   /** Includes the departures that are not durable, which {@link #getStatus} omits. Thread-safe. */
   public List<Departure> listExecutedDepartures() {
     return driver.getStatusPublisher().listExecutedDepartures();
+  }
+
+  /**
+   * Returns the agreement state of this member's node, if it is the delegate. Only the protocol
+   * thread may call this, after {@link #runOnce}.
+   */
+  public Optional<SavedReplica> findSavedReplica() {
+    return driver
+        .getModules()
+        .node()
+        .getDelegation()
+        .findNode()
+        .flatMap(NodeStack::findSavedReplica);
   }
 
   /** Tells whether the application has its state. Thread-safe. */

@@ -52,6 +52,7 @@ public final class Simulation {
     this.seed = seed;
     world = new World(seed, traceOutput);
     cluster = new Cluster(world, settings);
+    world.setReplicaObserver(new RegressionCheck(cluster)::checkReplica);
   }
 
   /** Runs {@code script} on a group whose initial view is complete. Call it once. */

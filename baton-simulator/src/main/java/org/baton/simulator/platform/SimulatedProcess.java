@@ -100,6 +100,7 @@ public final class SimulatedProcess implements Platform, Network {
   private long maxHeapBytes = 1L << 30;
   private int membersPerCore = 1;
   private long wakeUpCount;
+  private boolean isTurnBudgetExhausted;
   private boolean isInTurn;
   private boolean crashed;
   private boolean silent;
@@ -399,6 +400,7 @@ public final class SimulatedProcess implements Platform, Network {
       if (!shutDown) {
 
         long delayNanos = running.runOnce();
+        reportReplica(running);
         setAlarm(bulkInboxes.isEmpty() && !isInboxYielding ? delayNanos : 0);
       }
     } catch (AbandonedThreadError _) {
@@ -407,6 +409,16 @@ public final class SimulatedProcess implements Platform, Network {
       wakeAfter(0);
     } finally {
       isInTurn = false;
+    }
+  }
+
+  /** A process that was paused in its turn may have lost its term since the commit. */
+  private void reportReplica(StackMember running) {
+    if (isListening() && !nodeMemories.isEmpty()) {
+      NodeMemory memory = nodeMemories.getLast();
+      if (memory.getState().delegateId() == self.id()) {
+        running.findSavedReplica().ifPresent(it -> world.reportReplica(memory.getNodeId(), it));
+      }
     }
   }
 
@@ -474,10 +486,17 @@ public final class SimulatedProcess implements Platform, Network {
     return clockOriginNanos + getThreadNanos();
   }
 
+  /** Ends each loop of this process's turns after one item, as on a starved host. */
+  public void exhaustTurnBudget() {
+    isTurnBudgetExhausted = true;
+  }
+
   /** Work without costs exhausts no budget, so one in four such processes has none. */
   @Override
   public long getTurnBudgetNanos() {
-    return !world.hasCosts() && clockOriginNanos % 4 == 0 ? 0 : Platform.super.getTurnBudgetNanos();
+    return isTurnBudgetExhausted || (!world.hasCosts() && clockOriginNanos % 4 == 0)
+        ? 0
+        : Platform.super.getTurnBudgetNanos();
   }
 
   @Override

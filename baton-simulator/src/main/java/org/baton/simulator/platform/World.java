@@ -6,11 +6,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.NodeRegion;
+import org.baton.core.node.log.SavedReplica;
 import org.baton.core.stack.HandlerGuard;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ public final class World {
   private final ByteInterner interner = new ByteInterner();
   private volatile @Nullable HandlerGuard activeGuard;
   private @Nullable Function<SimulatedProcess, ProcessCosts> costFactory;
+  private BiConsumer<Long, SavedReplica> replicaObserver = (_, _) -> {};
   private boolean hasRealChunks;
   private long maxRepairTailBytes = Long.MAX_VALUE;
   private LongSupplier logBytes = () -> NodeRegion.DEFAULT_LOG_BYTES;
@@ -141,6 +144,15 @@ public final class World {
 
   ProcessCosts createCosts(SimulatedProcess process) {
     return costFactory == null ? ProcessCosts.NONE : costFactory.apply(process);
+  }
+
+  /** {@code observer} gets the id and the state of a shared node after each of its turns. */
+  public void setReplicaObserver(BiConsumer<Long, SavedReplica> observer) {
+    replicaObserver = observer;
+  }
+
+  void reportReplica(long nodeId, SavedReplica replica) {
+    replicaObserver.accept(nodeId, replica);
   }
 
   void setActiveGuard(HandlerGuard guard) {

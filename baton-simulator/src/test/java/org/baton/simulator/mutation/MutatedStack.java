@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.baton.simulator.TakeoverScripts;
+import org.baton.simulator.cluster.RegressionCheck;
 import org.baton.simulator.cluster.Violation;
 import org.baton.testing.SourcePatch;
 
@@ -26,11 +27,18 @@ final class MutatedStack implements AutoCloseable {
     /** Returns nothing if a member failed an internal check, which would be a free detection. */
     @Override
     public List<String> apply(Long seed, String searchName) {
-      // The harness's checks for evictions and leaks are neither invariants nor internal checks.
+      Search search = Search.valueOf(searchName);
+      if (search == Search.REGRESSION_SEEDS) {
+        return search.runSeed(seed).stream()
+            .filter(it -> it.check().equals(RegressionCheck.NAME))
+            .map(Violation::toString)
+            .toList();
+      }
+      // These checks of the harness are neither invariants nor internal checks.
+      Set<String> ignoredChecks =
+          Set.of("no_false_eviction", "resource_leak", RegressionCheck.NAME);
       List<Violation> violations =
-          Search.valueOf(searchName).runSeed(seed).stream()
-              .filter(it -> !Set.of("no_false_eviction", "resource_leak").contains(it.check()))
-              .toList();
+          search.runSeed(seed).stream().filter(it -> !ignoredChecks.contains(it.check())).toList();
       // Only simulated memory notices the read of an overwritten entry. A file returns wrong bytes.
       boolean readsOverwrittenEntry =
           violations.stream().anyMatch(it -> it.detail().contains("there is no entry at address"));
@@ -39,7 +47,7 @@ final class MutatedStack implements AutoCloseable {
       boolean skipsIndex =
           violations.stream().anyMatch(it -> it.detail().contains("the next message has index"));
       // A slot whose list of runs is overwritten fails its member before any wrong delivery.
-      boolean readsOverwrittenSlot = Search.valueOf(searchName) == Search.OVERRUN_OF_A_BACKLOG;
+      boolean readsOverwrittenSlot = search == Search.OVERRUN_OF_A_BACKLOG;
       return readsOverwrittenEntry
               || readsOverwrittenSlot
               || skipsIndex

@@ -58,10 +58,13 @@ enum PlantedBug {
       "node/log/Replica",
       "promise(saved.promisedRound());",
       "promise(clampToEpoch(log.getLast().round()));"),
+  SUCCESSOR_FORGETS_VOTES("node/log/Replica", "holdAgain(saved.held());", ""),
   SUCCESSOR_FORGETS_UNDECIDED_SLOTS(
       "node/log/ReplicatedLog",
       "replica.restore(saved, slots);",
-      "replica.restore(saved, slots.stream().filter(it -> it.index() <= saved.decidedIndex()).toList());"),
+      "replica.restore(new SavedReplica(saved.promisedRound(), saved.firstProposerId(), saved.base(),"
+          + " saved.executed(), saved.executed(), saved.decidedIndex(), saved.lastIndex()),"
+          + " slots.stream().filter(it -> it.index() <= saved.decidedIndex()).toList());"),
   SUCCESSOR_FORGETS_SENDER_SEQUENCES(
       "node/execution/DeliveryFilter", "saved.lastSequences().get(rank)", "0"),
   SUCCESSOR_TAKES_SLOTS_AS_DURABLE(
@@ -146,6 +149,7 @@ enum PlantedBug {
       case PROVISIONAL_STATE_IS_FINAL -> Search.FOUR_ARCHIVE_SEEDS;
       case BLOCKS_FREED_BEFORE_DELIVERY -> Search.OVERRUN_OF_A_BACKLOG;
       case SUCCESSOR_FORGETS_PROMISE -> Search.TAKEOVER_AFTER_PROMISE;
+      case SUCCESSOR_FORGETS_VOTES -> Search.REGRESSION_SEEDS;
       case COMMIT_IGNORES_TERM -> Search.TAKEOVER_AT_EACH_STEP;
       case SEND_BEFORE_COMMIT,
           SUCCESSOR_REWRITES_LANE,

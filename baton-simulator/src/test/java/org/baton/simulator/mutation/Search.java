@@ -25,6 +25,7 @@ enum Search {
   FOUR_ARCHIVE_SEEDS,
   NON_ARCHIVING_VOTER_SEEDS,
   TAKEOVER_SEEDS,
+  REGRESSION_SEEDS,
   NAMED_SEEDS,
   NAMED_ARCHIVE_SEEDS,
   CLOCK_SEEDS,
@@ -53,7 +54,8 @@ enum Search {
       // A restart needs all of up to three archives, so only a fourth can miss one.
       case FOUR_ARCHIVE_SEEDS -> runWithFourMembers(seed, count -> count >= 4);
       case NON_ARCHIVING_VOTER_SEEDS -> runWithFourMembers(seed, count -> count == 3);
-      case TAKEOVER_SEEDS -> runProfile(seed, drawSharedNodes(seed), Profile.LEADER_CHURN);
+      case TAKEOVER_SEEDS, REGRESSION_SEEDS ->
+          runProfile(seed, drawSharedNodes(seed), Profile.LEADER_CHURN);
       case NAMED_SEEDS -> runWithNames(seed, drawSharedNodes(seed));
       case NAMED_ARCHIVE_SEEDS -> runWithNames(seed, settings.withArchive(seed));
       case CLOCK_SEEDS -> runProfile(seed, drawSharedNodes(seed).withClocks(), Profile.HARSH);
@@ -152,6 +154,7 @@ enum Search {
           HARSH_SEEDS,
           ARCHIVE_SEEDS,
           TAKEOVER_SEEDS,
+          REGRESSION_SEEDS,
           NAMED_SEEDS,
           NAMED_ARCHIVE_SEEDS,
           CLOCK_SEEDS,

@@ -100,6 +100,7 @@ final class Replica {
         || savedState.lastIndex() != log.getLastIndex()
         || savedState.decidedIndex() != log.getDecidedIndex()
         || savedState.executed().index() != executed.index()
+        || !savedState.held().equals(log.getHeld())
         || savedState.base().index() != log.getReleasedIndex()
         || !savedState.promisedRound().equals(getPromisedRound())
         || savedState.firstProposerId() != firstProposerId) {
@@ -109,6 +110,7 @@ final class Replica {
               firstProposerId,
               log.getReleased(),
               executed,
+              log.getHeld(),
               log.getDecidedIndex(),
               log.getLastIndex());
     }
@@ -118,6 +120,7 @@ final class Replica {
   /** Initializes a new replica at {@code saved.base()}. It has yet to see a running majority. */
   void restore(SavedReplica saved, List<Slot> slots) {
     log.restore(slots, saved.executed().index(), saved.decidedIndex());
+    holdAgain(saved.held());
     promise(saved.promisedRound());
     firstProposerId = saved.firstProposerId();
     executed = saved.executed();
@@ -125,6 +128,19 @@ final class Replica {
     for (Slot slot : slots) {
       if (slot.index() > executed.index()) {
         observer.onAppended(slot);
+      }
+    }
+  }
+
+  /**
+   * A promise must cover every vote of this node, so this ignores the turn's budget. It copies
+   * nothing, because the node's log has the blocks.
+   */
+  private void holdAgain(Position held) {
+    while (log.getHeldIndex() < held.index()) {
+      if (log.holdNextSlot(lanes::tryHold) == null) {
+        throw new IllegalStateException(
+            "the node has held " + held + ", but its log lacks a block after " + log.getHeld());
       }
     }
   }

@@ -8,6 +8,7 @@ import org.baton.spi.service.Round;
  * proposer. It inherits no votes of other nodes, and no candidacy.
  *
  * @param base the last slot that the log has discarded
+ * @param held the last slot for which the node may have voted, or which it may have promised
  * @param firstProposerId the owner of the epoch's first round
  */
 public record SavedReplica(
@@ -15,5 +16,6 @@ public record SavedReplica(
     long firstProposerId,
     Position base,
     Position executed,
+    Position held,
     long decidedIndex,
     long lastIndex) {}
