@@ -12,7 +12,8 @@
  * majorityVotes     Each survivor can reach the last decided slot, from the other survivors alone.
  * stateSurvives     One of them can do so without a gap, so it delivers every accepted message. This is
  *                   not checked with FULL_LOG, where only the archives' disks are certain to have them.
- * skipIsDurable     No node skips a slot that is not durable.
+ * skipIsDurable     No node of the group skips a slot that is not durable, and no removed node takes
+ *                   such a slot for durable.
  *
  * Each BUG_ switch breaks one rule, and must violate a property.
  */
@@ -200,6 +201,20 @@ active [NODE_COUNT] proctype runNode() {
 #if NODE_COUNT > 4
   :: d_step { isMember(self) -> skipToSnapshotOf(4) }
 #endif
+
+  /* SkipModule.pollUsableContent. The stable slot no longer waits for a node that has left. */
+  :: d_step {
+    !isMember(self) && self < nextNode ->
+    for (i : 0 .. NODE_COUNT - 1) {
+#ifdef BUG_STABLE_IS_DURABLE
+      j = snapshotSlots[i];
+#else
+      j = (snapshotSlots[i] <= durableSlot -> snapshotSlots[i] : 0);
+#endif
+      check(skipIsDurable, !offersSnapshot(i) || j <= heldSlots[self] || j <= durableSlot)
+    }
+    skip
+  }
 
   /* A joiner has the application's state and the node's snapshot at its admission. */
   :: d_step {

@@ -172,6 +172,38 @@ final class GroupShutdownTest {
         });
   }
 
+  /** The standby learns of the end a second late, and then needs the space of the backlog. */
+  @Test
+  void memberThatIsOverrunAfterItsEndNamesItsGap() {
+    runScript(
+        RestartScripts.createSettings(9).withHostCount(3),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          SimulatedMember delegate = cluster.listDelegates().getLast();
+          List<SimulatedMember> followers = TakeoverSituation.listFollowers(cluster, delegate);
+          SimulatedMember laggard = followers.getLast();
+          cluster.getFaults().blockConsumer(laggard, Duration.ofSeconds(6));
+          for (int count = 0; count < 40; count++) {
+            members.getFirst().send(new SeededRandom(count).nextBytes(100_000));
+            cluster.runFor(Duration.ofMillis(20));
+          }
+          cluster.getWorld().getNetwork().setExtraDelay(delegate.getIndex(), 20_000_000);
+          long lastIndex = cluster.await(members.getFirst().shutDownGroup());
+
+          cluster.getFaults().pause(followers.getFirst(), Duration.ofSeconds(1));
+          cluster.runFor(Duration.ofMillis(1700));
+          Scripts.setLogBytes(cluster, delegate, 2 << 20);
+          awaitCondition(cluster, () -> cluster.listRunning().isEmpty(), TIMEOUT);
+
+          long deliveredIndex = laggard.getApplication().getLastIndex();
+          assertThat(deliveredIndex).isLessThan(lastIndex);
+          assertThat(laggard.getApplication().getTermination().detail())
+              .contains(
+                  "before the group's shutdown was complete", "after index " + deliveredIndex);
+          assertRestartsAfter(cluster, lastIndex);
+        });
+  }
+
   @Test
   void pendingSwapIsAborted() {
     runScript(

@@ -142,6 +142,47 @@ class SkipTest {
         });
   }
 
+  /** A slot that all other nodes have executed is stable, although no disk has it. */
+  @Test
+  void leaverTakesNoStableSlotForDurable() {
+    runScript(
+        createSettings(5, 1, true),
+        cluster -> {
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          SimulatedMember leaver = selectLaggard(cluster);
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofSeconds(1));
+          network.setInterceptor(
+              frame ->
+                  isBlockTo(leaver, frame) || isSnapshotFrame(frame)
+                      ? Scripts.dropFrame(frame)
+                      : frame);
+          leader.send(new byte[100]);
+          cluster.runFor(Duration.ofMillis(10));
+          cluster.getFaults().leave(leaver);
+          awaitCondition(cluster, () -> Scripts.isRemoved(cluster, leaver), TIMEOUT);
+          cluster.getWorkload().start(LOAD);
+          cluster.runFor(Duration.ofSeconds(1));
+
+          cluster.listActive().forEach(it -> cluster.getFaults().hangDisk(it, TIMEOUT));
+          var swap =
+              leader.swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(getTimestampOrder())));
+          cluster.runFor(Duration.ofMillis(1500));
+          restoreNetwork(cluster);
+          cluster.runFor(Duration.ofMillis(1500));
+
+          assertThat(swap).isNotDone();
+          assertThat(leaver.getStatus().swaps())
+              .noneMatch(it -> it.state() == SwapRecord.State.COMPLETED);
+          cluster.getFaults().liftAll();
+          awaitCondition(cluster, () -> !leaver.isRunning(), TIMEOUT);
+          assertThat(leaver.getApplication().getTermination())
+              .extracting(Termination::cause)
+              .isEqualTo(Termination.Cause.LEFT);
+        });
+  }
+
   /** The runs after a lost one are held back, so the snapshot includes their blocks. */
   @Test
   void snapshotWithOpenBlocksArrivesInParts() {

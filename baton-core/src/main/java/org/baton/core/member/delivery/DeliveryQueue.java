@@ -100,6 +100,9 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort, Checkpoint
   private boolean joined;
   private boolean hasDroppedCallback;
 
+  /** The node's log can overrun the backlog of a member that has terminated. */
+  private boolean endsInGap;
+
   public DeliveryQueue(
       Peer self,
       Application application,
@@ -318,8 +321,19 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort, Checkpoint
     wakeIfIdle();
   }
 
+  /** Returns the end of a member that may lack the last messages of a group's shutdown. */
+  public static Termination createIncompleteShutdown(String detail) {
+    return new Termination(
+        Termination.Cause.SHUT_DOWN,
+        "it ended before the group's shutdown was complete: " + detail);
+  }
+
   private synchronized Termination selectCause(Termination requested) {
     Termination selected = hasDroppedCallback && stopCause != null ? stopCause : requested;
+    if (endsInGap && selected.cause() == Termination.Cause.SHUT_DOWN) {
+      return createIncompleteShutdown(
+          "it has not received the messages after index " + (nextIndex - 1));
+    }
     return isLeaveRequested && selected.shouldRejoin()
         ? new Termination(selected.cause(), selected.detail(), false)
         : selected;
@@ -374,6 +388,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort, Checkpoint
       hasDroppedCallback =
           hasDroppedCallback
               || (stopped && restored && (backlog.takeSlot() != null || backlog.hasGap()));
+      endsInGap = backlog.hasGap();
       stopped = true;
       backlog.clear();
       step = finalStep;

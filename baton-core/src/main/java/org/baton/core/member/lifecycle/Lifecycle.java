@@ -214,9 +214,7 @@ public final class Lifecycle {
     }
     Termination cause =
         isShuttingDown && (decided.shouldRejoin() || decided.cause() == Termination.Cause.LEFT)
-            ? new Termination(
-                Termination.Cause.SHUT_DOWN,
-                "it ended before the group's shutdown was complete: " + decided.detail())
+            ? DeliveryQueue.createIncompleteShutdown(decided.detail())
             : decided;
 
     if (termination.get() == null) {

@@ -107,6 +107,20 @@ public final class DurabilityModule implements ProtocolModule, Archives, SyncedS
     events.onEpochDurable(durableEpoch);
   }
 
+  /**
+   * Follows the stream's record of a gap. A snapshot's slot is stable, which does not make it
+   * durable, so the gap waits like an executed slot unless {@code durableSlot} covers it.
+   */
+  public void resumeAfterSkip(long durableSlot) {
+    advanceSyncedSlot(durableSlot);
+    releaseSlots();
+  }
+
+  /** The slot must be decided, but this node need not have executed it. */
+  public boolean isDurable(long slotIndex) {
+    return durability == null || slotIndex <= syncedSlot;
+  }
+
   @Override
   public DurablePoint getDurablePoint() {
     return new DurablePoint(durability == null ? 0 : durability.getGeneration(), position);

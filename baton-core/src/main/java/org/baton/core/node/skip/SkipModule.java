@@ -30,6 +30,7 @@ import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
@@ -70,6 +71,9 @@ public final class SkipModule implements ProtocolModule, Group.Events {
 
   /** Oldest first. The first one is offered to other nodes, and the others will replace it. */
   private final List<NodeSnapshot> snapshots = new ArrayList<>();
+
+  /** Has this node's removal, and is not known to be durable. */
+  private SnapshotTransfer.@Nullable Content finalContent;
 
   private long snapshotNanos;
   private List<Peer> nodes = List.of();
@@ -200,8 +204,12 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     long slotCount = modules.delivery().getExecutedSlot() - getStableSnapshot().getSlotIndex();
     return slotCount * SLOT_BYTES > getMaxUnstableBytes()
         || slotIndex <= modules.log().getStableSlot()
-        || (slotIndex <= modules.durability().getDurablePoint().position().slotIndex()
+        || (slotIndex <= getDurableSlot()
             && countBytesAfter(getStableSnapshot()) > getMaxUnstableBytes());
+  }
+
+  private long getDurableSlot() {
+    return modules.durability().getDurablePoint().position().slotIndex();
   }
 
   private long getMaxUnstableBytes() {
@@ -243,7 +251,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
    * must then follow, once all modules know the state.
    */
   public boolean trySkipAhead() {
-    SnapshotTransfer.Content content = transfer.pollReceivedContent();
+    SnapshotTransfer.Content content = pollUsableContent();
     long executedSlot = modules.delivery().getExecutedSlot();
     if (content == null
         || !modules.delivery().isInGroup()
@@ -251,8 +259,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
       return false;
     }
     NodeSnapshot snapshot = content.snapshot();
-    boolean isRemoved = snapshot.state().state().membership().findNode(self.id()).isEmpty();
-    if (!(isRemoved ? tryEndAsLeaver(snapshot) : tryInstall(content))) {
+    if (!(isRemovedIn(snapshot) ? tryEndAsLeaver(snapshot) : tryInstall(content))) {
       return false;
     }
     long slotIndex = snapshot.getSlotIndex();
@@ -261,8 +268,31 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     currentNanos = platform.nanoTime();
     lateCheckpointCount = 0;
     stream.publish(describeGap());
-    stream.publish(new StreamRecord.Durable(slotIndex, 0));
+    modules.durability().resumeAfterSkip(content.durableSlot());
     return true;
+  }
+
+  /**
+   * A node ends at a snapshot without it, so that one waits until it is durable. The removal
+   * notices bring the durable point.
+   */
+  private SnapshotTransfer.@Nullable Content pollUsableContent() {
+    SnapshotTransfer.Content received = transfer.pollReceivedContent();
+    if (received != null && !isRemovedIn(received.snapshot())) {
+      return received;
+    }
+    if (received != null) {
+      modules.durability().learnSyncedSlot(received.durableSlot());
+    }
+    SnapshotTransfer.Content oldest = finalContent != null ? finalContent : received;
+    boolean isDurable =
+        oldest != null && modules.durability().isDurable(oldest.snapshot().getSlotIndex());
+    finalContent = isDurable ? null : oldest;
+    return isDurable ? oldest : null;
+  }
+
+  private boolean isRemovedIn(NodeSnapshot snapshot) {
+    return snapshot.state().state().membership().findNode(self.id()).isEmpty();
   }
 
   /** Returns the record with which a member continues after the executed slot. */
@@ -315,8 +345,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
         return 0;
       }
       long slotIndex = getStableSnapshot().getSlotIndex();
-      long durableSlot = modules.durability().getDurablePoint().position().slotIndex();
-      return slotIndex <= Math.max(durableSlot, modules.log().getStableSlot()) ? slotIndex : 0;
+      return slotIndex <= Math.max(getDurableSlot(), modules.log().getStableSlot()) ? slotIndex : 0;
     }
 
     @Override
@@ -326,7 +355,8 @@ public final class SkipModule implements ProtocolModule, Group.Events {
           snapshot,
           snapshot.results().execution().filter().openBlocks().stream()
               .map(open -> ByteBufUtil.getBytes(modules.store().getBlock(open.id()).getBytes()))
-              .toList());
+              .toList(),
+          getDurableSlot());
     }
 
     @Override

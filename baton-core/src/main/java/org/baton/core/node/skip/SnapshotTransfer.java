@@ -19,6 +19,7 @@ import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.codec.Codec;
+import org.baton.spi.codec.Since;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
@@ -43,8 +44,12 @@ final class SnapshotTransfer {
 
   private static final int MAX_PART_ATTEMPTS = 8;
 
-  /** A snapshot, with the bytes of its open blocks. */
-  record Content(NodeSnapshot snapshot, List<byte[]> blocks) {}
+  /**
+   * A snapshot, with the bytes of its open blocks.
+   *
+   * @param durableSlot the source's durable point, which may precede the snapshot
+   */
+  record Content(NodeSnapshot snapshot, List<byte[]> blocks, @Since(3) long durableSlot) {}
 
   sealed interface Message {}
 
