@@ -92,13 +92,24 @@ public final class AdminConnection implements AutoCloseable {
   public static AdminConnection connect(
       String address, String group, Optional<Credentials> credentials, Duration timeout)
       throws IOException {
+    return connect(address, group, credentials, timeout, false);
+  }
+
+  /**
+   * Like {@link #connect(String, String, Optional, Duration)}.
+   *
+   * @param isStream the member may send without end. Any other connection closes at the usage limit
+   *     of its TLS key
+   */
+  public static AdminConnection connect(
+      String address, String group, Optional<Credentials> credentials, Duration timeout, boolean isStream)
+      throws IOException {
     Addresses.parse(address);
     Handshake.checkNameLengths(group, OPERATOR);
     var settings = TransportSettings.createDefaults();
-    var setup =
-        new ChannelSetup(
-            settings,
-            credentials.map(ReloadingCredentials::new).map(TlsContexts::new).orElse(null));
+    TlsContexts tls =
+        credentials.map(it -> new TlsContexts(new ReloadingCredentials(it), isStream)).orElse(null);
+    var setup = new ChannelSetup(settings, tls);
     var threads = new DefaultThreadFactory("baton-admin-client", true);
     EventLoop loop =
         new MultiThreadIoEventLoopGroup(1, threads, settings.backend().createIoHandlerFactory())
@@ -110,6 +121,9 @@ public final class AdminConnection implements AutoCloseable {
           @Override
           public void onEstablished(Channel channel, Peer remote) {
             channel.closeFuture().addListener(_ -> stopLoop(loop));
+            if (tls != null) {
+              tls.watchMember(channel, group);
+            }
             result.complete(new AdminConnection(channel));
           }
 

@@ -25,7 +25,7 @@ public final class MemberCredentials {
 
   /** Only the TLS provider knows which keys and key usages it accepts. */
   private static void checkHandshake(Credentials files, LoadedCredentials loaded) {
-    TlsContexts.Contexts contexts = TlsContexts.buildContexts(loaded);
+    TlsContexts.Contexts contexts = TlsContexts.buildContexts(loaded, false);
     EmbeddedChannel client = createChannel(contexts.client());
     EmbeddedChannel server = createChannel(contexts.server());
     try {

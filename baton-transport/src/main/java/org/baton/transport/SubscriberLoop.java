@@ -1,5 +1,6 @@
 package org.baton.transport;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -80,7 +81,8 @@ public final class SubscriberLoop implements Scheduler, AutoCloseable {
   }
 
   /**
-   * Returns the connector of a subscriber. It reads the credentials again for each connection.
+   * Returns the connector of a subscriber. It reads the credentials again for each connection, and
+   * every second while one is open.
    *
    * @throws IllegalArgumentException if their files are invalid
    */
@@ -95,14 +97,18 @@ public final class SubscriberLoop implements Scheduler, AutoCloseable {
       if (tls != null) {
         tls.reloadInBackground();
       }
-      schedule(0, () -> connector.connect(address, hello, createConnectListener(listener)));
+      schedule(
+          0, () -> connector.connect(address, hello, createConnectListener(listener, tls, group)));
     };
   }
 
-  private static Connector.Listener createConnectListener(SubscriberLink.Listener listener) {
+  private static Connector.Listener createConnectListener(SubscriberLink.Listener listener, @Nullable TlsContexts tls, String group) {
     return new Connector.Listener() {
       @Override
       public void onEstablished(Channel channel, Peer remote) {
+        if (tls != null) {
+          tls.watchMember(channel, group);
+        }
         new ChannelLink(channel, listener).open(MAX_REPLY_BYTES);
       }
 

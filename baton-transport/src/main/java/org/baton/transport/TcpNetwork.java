@@ -350,6 +350,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
     public void onAccepted(Channel channel, Hello hello) {
       if (hello.purpose() == Purpose.ADMIN) {
         adminChannels.add(channel);
+        KeyUsageLimit.install(channel, setup.settings.maxBytesPerTlsKey());
         AdminConnection.serve(channel, adminHandler, ADMIN_REQUEST_BYTES);
       } else if (hello.purpose() == Purpose.SUBSCRIPTION) {
         acceptSubscriber(channel);
@@ -365,6 +366,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
         channel.close();
       } else {
         subscriberChannels.add(channel);
+        KeyUsageLimit.install(channel, setup.settings.maxBytesPerTlsKey());
         subscriberHandler.getLoop().adoptChannel(channel, subscriberHandler.createSession());
       }
     }

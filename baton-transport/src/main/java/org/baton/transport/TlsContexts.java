@@ -1,5 +1,8 @@
 package org.baton.transport;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -36,7 +39,11 @@ final class TlsContexts {
   private static final AttributeKey<List<X509Certificate>> OWN_CERTIFICATES =
       AttributeKey.valueOf(TlsContexts.class, "ownCertificates");
 
+  /** RFC 8446, section 5.5, sets no usage limit for its keys. */
+  static final String UNLIMITED_CIPHER_SUITE = "TLS_CHACHA20_POLY1305_SHA256";
+
   private final ReloadingCredentials credentials;
+  private final boolean needsUnlimitedKey;
   private final AtomicBoolean reloading = new AtomicBoolean();
   private volatile Contexts contexts;
 
@@ -47,8 +54,14 @@ final class TlsContexts {
   }
 
   TlsContexts(ReloadingCredentials credentials) {
+    this(credentials, false);
+  }
+
+  /** With {@code needsUnlimitedKey}, a client offers only {@link #UNLIMITED_CIPHER_SUITE}. */
+  TlsContexts(ReloadingCredentials credentials, boolean needsUnlimitedKey) {
     this.credentials = credentials;
-    contexts = buildContexts(credentials.get());
+    this.needsUnlimitedKey = needsUnlimitedKey;
+    contexts = buildContexts(credentials.get(), needsUnlimitedKey);
   }
 
   /** Accepts only files, at first and at each reload, with which the member trusts itself. */
@@ -67,7 +80,7 @@ final class TlsContexts {
     try {
       LoadedCredentials latest = credentials.get();
       if (!latest.equals(contexts.source())) {
-        contexts = buildContexts(latest);
+        contexts = buildContexts(latest, needsUnlimitedKey);
       }
     } catch (IllegalArgumentException e) {
       LOGGER.warn("Keeping the previous credentials: {}", e.getMessage());
@@ -89,10 +102,32 @@ final class TlsContexts {
     return contexts.source();
   }
 
-  /** Closes {@code channel} if its peer could no longer connect. Does not block. */
+  /**
+   * Closes {@code channel} if its peer could no longer connect, or this side's certificate on it
+   * has expired. Does not block.
+   */
   void closeUnlessGranted(Channel channel, Role role, String group) {
     List<X509Certificate> chain = getPeerCertificates(channel);
-    closeUnlessTrusted(trust -> trust.verifyChain(chain, role, group), channel::close);
+    Instant ownExpiry = LoadedCredentials.getExpiry(getOwnCertificates(channel));
+    closeUnlessTrusted(
+        trust -> {
+          trust.verifyChain(chain, role, group);
+          if (LoadedCredentials.hasExpired(ownExpiry)) {
+            throw new CertificateException("this side's certificate expired at " + ownExpiry);
+          }
+        },
+        channel::close);
+  }
+
+  /** Follows the files, and checks the member at the other end of a client's {@code channel}. */
+  void watchMember(Channel channel, String group) {
+    Runnable check =
+        () -> {
+          reloadInBackground();
+          closeUnlessGranted(channel, Role.MEMBER, group);
+        };
+    Future<?> task = channel.eventLoop().scheduleWithFixedDelay(check, 1, 1, TimeUnit.SECONDS);
+    channel.closeFuture().addListener(_ -> task.cancel(false));
   }
 
   List<X509Certificate> getUnexpiredAuthorities() {
@@ -190,12 +225,16 @@ final class TlsContexts {
     return handler;
   }
 
-  static Contexts buildContexts(LoadedCredentials source) {
+  static Contexts buildContexts(LoadedCredentials source, boolean needsUnlimitedKey) {
     SslContextBuilder client =
         SslContextBuilder.forClient()
             .keyManager(source.privateKey(), source.certificateChain())
             // A member's identity is its role in the group, not its host name.
             .endpointIdentificationAlgorithm(null);
+    if (needsUnlimitedKey) {
+      // BoringSSL has no setting for the cipher suites of TLS 1.3.
+      client.sslProvider(SslProvider.JDK).ciphers(List.of(UNLIMITED_CIPHER_SUITE));
+    }
     SslContextBuilder server =
         SslContextBuilder.forServer(source.privateKey(), source.certificateChain())
             .clientAuth(ClientAuth.REQUIRE);

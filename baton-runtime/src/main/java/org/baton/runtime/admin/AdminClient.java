@@ -346,7 +346,7 @@ public final class AdminClient {
 
   /** Returns the messages that {@code member} orders from now on. */
   public MessageStream openMessageStream(Peer member) throws UnavailableException, IOException {
-    AdminConnection connection = connectToMember(member);
+    AdminConnection connection = connectToMember(member, /* isStream= */ true);
     try {
       new AdminMessage.Tail().sendTo(connection);
       castReply(receiveReply(connection), AdminMessage.Heartbeat.class);
@@ -402,9 +402,13 @@ public final class AdminClient {
   }
 
   private AdminConnection connectToMember(Peer member) throws UnavailableException {
+    return connectToMember(member, /* isStream= */ false);
+  }
+
+  private AdminConnection connectToMember(Peer member, boolean isStream) throws UnavailableException {
     String address = workingAddresses.getOrDefault(member, member.address());
     try {
-      return AdminConnection.connect(address, group, credentials, REPLY_TIMEOUT);
+      return AdminConnection.connect(address, group, credentials, REPLY_TIMEOUT, isStream);
     } catch (IOException e) {
       throw new UnavailableException(Map.of(address, describeFailure(e)));
     }
