@@ -151,6 +151,55 @@ public class JarSwapTest extends GroupTestBase {
   @Test
   void joinerRunsAJarOfAReplacedAuthorityOnlyOnceItIsSignedAgain(@TempDir Path directory)
       throws Exception {
+    Rotation rotation = retainJarOfOldAuthority(directory);
+    completeSwap(rotation.member(), rotation.sign(SwapRequest.rollback()));
+
+    rotation.removeOldAuthority();
+    int loaderCount = LOADERS.size();
+    Member refusing = group.startMember(new RecordingApplication(), "127.0.0.1:0");
+    assertThatThrownBy(refusing.whenJoined()::join)
+        .hasMessageContainingAll("not signed by an operator", "baton sign-jars");
+    assertThat(LOADERS).hasSize(loaderCount);
+
+    rotation.signJar();
+
+    Member joiner = group.addMember(new RecordingApplication()).getMember();
+    assertThat(joiner.getStatus().modules()).contains(rotation.spec());
+  }
+
+  @Test
+  void rollbackActivatesAJarOfAReplacedAuthorityOnlyOnceItIsSignedAgain(@TempDir Path directory)
+      throws Exception {
+    Rotation rotation = retainJarOfOldAuthority(directory);
+    rotation.removeOldAuthority();
+
+    SwapRecord refused = rotation.member().swap(rotation.sign(SwapRequest.rollback())).join();
+    assertThat(refused.state()).isEqualTo(SwapRecord.State.ABORTED);
+    assertThat(refused.reason()).contains("baton sign-jars");
+
+    rotation.signJar();
+
+    completeSwap(rotation.member(), rotation.sign(SwapRequest.rollback()));
+    assertThat(rotation.member().getStatus().modules()).contains(rotation.spec());
+  }
+
+  /** A group that trusts two authorities. Only the old one has signed the jar of {@code spec}. */
+  private record Rotation(Member member, ModuleSpec spec, Credentials operator, String authority) {
+    SwapRequest sign(SwapRequest request) {
+      return operator.sign(LocalGroup.NAME, request);
+    }
+
+    void removeOldAuthority() throws IOException {
+      Files.writeString(operator.authorities(), authority);
+    }
+
+    void signJar() {
+      completeSwap(member, SwapRecord.State.VALIDATED, sign(SwapRequest.of(spec).asDryRun()));
+    }
+  }
+
+  /** The jar is the target of a rollback. */
+  private Rotation retainJarOfOldAuthority(Path directory) throws IOException {
     Path oldDirectory = directory.resolve("old");
     Path newDirectory = directory.resolve("new");
     Baton.createCredentials(oldDirectory, LocalGroup.NAME);
@@ -169,22 +218,7 @@ public class JarSwapTest extends GroupTestBase {
     completeSwap(
         member, oldOperator.sign(LocalGroup.NAME, SwapRequest.of(spec).withArtifacts(jar)));
     completeSwap(member, oldOperator.sign(LocalGroup.NAME, SwapRequest.of(builtIn)));
-
-    Files.writeString(newOperator.authorities(), newAuthority);
-    completeSwap(member, newOperator.sign(LocalGroup.NAME, SwapRequest.rollback()));
-    int loaderCount = LOADERS.size();
-    Member refusing = group.startMember(new RecordingApplication(), "127.0.0.1:0");
-    assertThatThrownBy(refusing.whenJoined()::join)
-        .hasMessageContainingAll("not signed by an operator", "baton sign-jars");
-    assertThat(LOADERS).hasSize(loaderCount);
-
-    completeSwap(
-        member,
-        SwapRecord.State.VALIDATED,
-        newOperator.sign(LocalGroup.NAME, SwapRequest.of(spec).asDryRun()));
-
-    Member joiner = group.addMember(new RecordingApplication()).getMember();
-    assertThat(joiner.getStatus().modules()).contains(spec);
+    return new Rotation(member, spec, newOperator, newAuthority);
   }
 
   private static void completeSwap(Member member, SwapRequest request) {

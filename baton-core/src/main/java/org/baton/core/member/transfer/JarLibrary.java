@@ -149,12 +149,35 @@ public final class JarLibrary implements ProtocolModule {
   }
 
   private void authorizeSwap(SwapProposal proposal, Results results) {
+    Map<String, List<SwapRequest>> jarRequests = collectRollbackJarRequests(proposal);
     runInBackground(
-        () -> platform.getModuleLoader().authorize(proposal.toRequest()),
+        () -> {
+          ModuleLoader loader = platform.getModuleLoader();
+          for (Map.Entry<String, List<SwapRequest>> jar : jarRequests.entrySet()) {
+            loader.verifyJar(jar.getKey(), jar.getValue());
+          }
+          return loader.authorize(proposal.toRequest());
+        },
         _ -> results.onAuthorized(proposal.id()),
         failure ->
             results.onAuthorizationFailed(
                 proposal.id(), describeFailure(failure), failure instanceof ModuleLoader.Expired));
+  }
+
+  /**
+   * Returns the signatures of the jars that a rollback would activate, by hash. Its own request
+   * names no jar, and the authority may have been removed since their code was cached.
+   */
+  private Map<String, List<SwapRequest>> collectRollbackJarRequests(SwapProposal proposal) {
+    Map<String, List<SwapRequest>> requestsByHash = new TreeMap<>();
+    if (deployment != null && proposal.mode() == SwapRequest.Mode.ROLLBACK) {
+      for (ModuleSpec spec : deployment.rollbackModules()) {
+        for (String hash : spec.listArtifactHashes()) {
+          requestsByHash.put(hash, deployment.listJarRequests(hash));
+        }
+      }
+    }
+    return requestsByHash;
   }
 
   /** Tells whether the group retains the jar with this hash. */
