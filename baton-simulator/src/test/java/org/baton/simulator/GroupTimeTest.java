@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import java.util.stream.IntStream;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -137,6 +138,31 @@ final class GroupTimeTest {
           assertThat(cluster.await(member.requestLevel(2))).isEmpty();
           cluster.runFor(Duration.ofSeconds(2));
           assertThat(member.getApplication().getTickCount()).isPositive();
+          assertTimeIsCorrect(cluster);
+        });
+  }
+
+  /** The leader orders messages at level 1 without a second clock, as beside an earlier release. */
+  @Test
+  void wrongClockAtLevel1HasNoEffectOnLevel2() {
+    runScript(
+        ClusterSettings.of(1)
+            .withArchive(new ClusterSettings.Archive(1, 1 << 20))
+            .withRelease(new Release("previous", 1, 1)),
+        cluster -> cluster.getWorld().setClockError("host0", DAYS.toMicros(1)),
+        cluster -> {
+          IntStream.range(0, 3).forEach(index -> cluster.installRelease(index, Release.CURRENT));
+          RestartScripts.restartAll(cluster);
+          SimulatedMember leader = cluster.listActive().getFirst();
+          assertThat(sendAndGetTimestamp(cluster)).isZero();
+          for (int count = 0; count < 2; count++) {
+            Scripts.awaitCondition(
+                cluster, cluster.getFaults().join()::isActive, RestartScripts.TIMEOUT);
+          }
+
+          assertThat(cluster.await(leader.requestLevel(2))).isEmpty();
+
+          cluster.runFor(SECOND);
           assertTimeIsCorrect(cluster);
         });
   }

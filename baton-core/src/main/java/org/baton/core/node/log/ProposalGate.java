@@ -96,8 +96,10 @@ final class ProposalGate {
     List<Command> pending = commands.toList();
     boolean needsTime =
         !sequence.cut().lastBlocks().isEmpty() || pending.contains(new Command.Tick());
-    // The clock of a lone founder must not set the group time before an application needs it.
-    long timeMicros = needsTime || clock.hasSecondClock() ? clock.readMicros() : 0;
+    // A reading binds all later ones. So a lone clock is read only once an application needs the
+    // time, which it does not get at level 1.
+    boolean hasTime = replica.getRoster().getLevel() >= 2 && (needsTime || clock.hasSecondClock());
+    long timeMicros = hasTime ? clock.readMicros() : 0;
     Slot slot = replica.propose(sequence, pending, timeMicros);
     for (Command command : slot.commands()) {
       if (command.mayEndEpoch()) {
