@@ -11,6 +11,7 @@ import org.baton.api.Refusal;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,25 @@ final class ReadBarrierTest {
 
           assertThat(barrier).isNotDone();
           assertThat(cluster.await(barrier)).isGreaterThanOrEqualTo(lastIndex);
+        });
+  }
+
+  @Test
+  void barrierPassesWhileEachSyncTakesHundredsOfSlots() {
+    RestartScripts.runScript(
+        RestartScripts.createSettings(3),
+        cluster -> {
+          Duration loadDuration = Duration.ofSeconds(8);
+          for (SimulatedMember member : cluster.getMembers()) {
+            cluster.getFaults().slowDisk(member, Duration.ofMillis(300), loadDuration);
+          }
+          cluster.getWorkload().start(Workload.Settings.steady(3000));
+          cluster.runFor(SECOND);
+
+          CompletableFuture<Long> barrier = cluster.getMembers().getLast().readBarrier();
+
+          Scripts.awaitCondition(cluster, barrier::isDone, loadDuration.dividedBy(2));
+          assertThat(barrier).isCompleted();
         });
   }
 

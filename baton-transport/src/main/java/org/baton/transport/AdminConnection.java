@@ -102,7 +102,11 @@ public final class AdminConnection implements AutoCloseable {
    *     of its TLS key
    */
   public static AdminConnection connect(
-      String address, String group, Optional<Credentials> credentials, Duration timeout, boolean isStream)
+      String address,
+      String group,
+      Optional<Credentials> credentials,
+      Duration timeout,
+      boolean isStream)
       throws IOException {
     Addresses.parse(address);
     Handshake.checkNameLengths(group, OPERATOR);

@@ -1,6 +1,5 @@
 package org.baton.transport;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -26,6 +25,7 @@ import org.baton.transport.Handshake.Hello;
 import org.baton.transport.Handshake.Purpose;
 import org.baton.transport.Handshake.RefusedException;
 import org.baton.transport.security.ReloadingCredentials;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The thread of a subscriber's connections, or of all those that one member serves. It shares
@@ -102,7 +102,8 @@ public final class SubscriberLoop implements Scheduler, AutoCloseable {
     };
   }
 
-  private static Connector.Listener createConnectListener(SubscriberLink.Listener listener, @Nullable TlsContexts tls, String group) {
+  private static Connector.Listener createConnectListener(
+      SubscriberLink.Listener listener, @Nullable TlsContexts tls, String group) {
     return new Connector.Listener() {
       @Override
       public void onEstablished(Channel channel, Peer remote) {

@@ -115,7 +115,8 @@ class ClientTlsSessionTest {
 
     loop.schedule(0, subscriber::sendFrame);
 
-    cluster.pollUntil(() -> subscriber.closed.isDone() || subscriber.frameCount.get() > FRAMES_PER_KEY);
+    cluster.pollUntil(
+        () -> subscriber.closed.isDone() || subscriber.frameCount.get() > FRAMES_PER_KEY);
     assertThat(subscriber.frameCount.get()).isBetween(FRAMES_PER_KEY - 1, FRAMES_PER_KEY);
   }
 

@@ -405,7 +405,8 @@ public final class AdminClient {
     return connectToMember(member, /* isStream= */ false);
   }
 
-  private AdminConnection connectToMember(Peer member, boolean isStream) throws UnavailableException {
+  private AdminConnection connectToMember(Peer member, boolean isStream)
+      throws UnavailableException {
     String address = workingAddresses.getOrDefault(member, member.address());
     try {
       return AdminConnection.connect(address, group, credentials, REPLY_TIMEOUT, isStream);

@@ -32,7 +32,8 @@ public final class BarrierBatcher implements Group.Events {
 
   /**
    * No read completes before the slots ahead of its barrier are durable. While the disks hang,
-   * further barriers would only fill the logs and the tails with slots.
+   * further barriers would only fill the logs and the tails with slots. So beyond this many, a
+   * barrier waits until the durable point has advanced since the previous one.
    */
   private static final long MAX_UNDURABLE_SLOT_COUNT = 250;
 
@@ -46,6 +47,9 @@ public final class BarrierBatcher implements Group.Events {
   private Command.@Nullable Barrier command;
   private long lastSequence;
   private long executedSlot;
+
+  /** The durable point when the last command was created. */
+  private long lastDurableSlot;
 
   public BarrierBatcher(ModuleContext context, long nodeId, long term) {
     this.nodeId = nodeId;
@@ -93,10 +97,12 @@ public final class BarrierBatcher implements Group.Events {
   }
 
   private void startNextBatch() {
-    if (command == null
-        && !waitingSequences.isEmpty()
-        && executedSlot - archives.getDurablePoint().position().slotIndex()
-            <= MAX_UNDURABLE_SLOT_COUNT) {
+    if (command != null || waitingSequences.isEmpty()) {
+      return;
+    }
+    long durableSlot = archives.getDurablePoint().position().slotIndex();
+    if (executedSlot - durableSlot <= MAX_UNDURABLE_SLOT_COUNT || durableSlot > lastDurableSlot) {
+      lastDurableSlot = durableSlot;
       submittedSequences.putAll(waitingSequences);
       waitingSequences.clear();
       command = new Command.Barrier(nodeId, ++lastSequence);
