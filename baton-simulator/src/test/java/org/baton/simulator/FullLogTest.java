@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.Scripts.setLogBytes;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -16,6 +17,8 @@ import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A full log only makes senders wait. A smaller log stands for the pins of stopped processes. */
 final class FullLogTest {
@@ -50,8 +53,8 @@ final class FullLogTest {
   }
 
   /**
-   * The log is freed from its start, where the blocks are that wait for the disks. The members pin
-   * those, so their copies free nothing. The crashed node keeps them from becoming stable.
+   * The log is freed from its start, where the blocks are that wait for the disks. The crashed node
+   * keeps them from becoming stable.
    */
   @Test
   void logWithAThirdOfUndurableBlocksOutlastsHungDisks() {
@@ -117,22 +120,112 @@ final class FullLogTest {
   /** The log is freed from its start, so its oldest block must be copied before it is full. */
   @Test
   void largeUnorderedBlockDoesNotRetainTheRecordsThatFollowIt() {
-    assertOutlastsUnorderedBlock(1536 << 10);
+    assertOutlastsUnorderedBlock(1536 << 10, false);
   }
 
   /** The small log stands for one of which stopped members pin the rest. */
   @Test
-  @KnownIssue(
-      value = "H81: the group waits for a node whose log cannot hold the next block",
-      failure = "timeout of PT15S for: condition")
   void logWithoutSpaceForALargeBlockStallsNoSender() {
-    assertOutlastsUnorderedBlock(448 << 10);
+    assertOutlastsUnorderedBlock(448 << 10, true);
   }
 
-  private static void assertOutlastsUnorderedBlock(long logBytes) {
+  @Test
+  @KnownIssue(
+      value = "H81: stopped members pin the log, and the directory has no space to extend it",
+      failure = "timeout of PT15S for: condition")
+  void logWithoutSpaceInAFullDirectoryStallsNoSender() {
+    assertOutlastsUnorderedBlock(448 << 10, false);
+  }
+
+  @Test
+  void nodeThatRefusesASlotForASecondLogsWhyAndVotesOnceItsDirectoryHasSpace() {
+    List<String> warnings = new ArrayList<>();
+    Consumer<String> traceOutput =
+        line -> {
+          if (line.contains("has had no space for")) {
+            warnings.add(line);
+          }
+        };
+    Outcome outcome =
+        new Simulation(1, ClusterSettings.of(3).withHostCount(2), traceOutput)
+            .run(
+                cluster -> {
+                  SimulatedMember sender = cluster.getMembers().get(1);
+                  setLogBytes(cluster, cluster.getMembers().getFirst(), 448 << 10);
+                  sender.send(new byte[800_000]);
+                  cluster.runFor(Duration.ofMillis(900));
+                  assertThat(warnings).isEmpty();
+                  cluster.runFor(Duration.ofMillis(400));
+                  assertThat(warnings)
+                      .singleElement()
+                      .asString()
+                      .contains("shared memory directory");
+
+                  cluster.getWorld().allowLogExtensions();
+                  awaitAcceptance(cluster, List.of(sender), 1);
+                });
+
+    assertThat(outcome.violations()).isEmpty();
+  }
+
+  /**
+   * The leader orders by a report from before the log's shortage. Nothing becomes durable until the
+   * archives are replaced, which needs the vote of the node with that log.
+   */
+  @ParameterizedTest(name = "compressible {0}")
+  @ValueSource(booleans = {false, true})
+  void nodeWhoseLogIsFullOfUndurableSlotsVotesForNewArchives(boolean isCompressible) {
+    assertPasses(
+        ClusterSettings.of(10)
+            .withHostCount(5)
+            .withArchive(new ClusterSettings.Archive(3, 1 << 30)),
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(1));
+          List<SimulatedMember> archives =
+              cluster.getMembers().stream().filter(SimulatedMember::isArchiveMember).toList();
+          List<SimulatedMember> crashed = listHostMembers(cluster, archives.subList(0, 2));
+          List<SimulatedMember> others = new ArrayList<>(cluster.getMembers());
+          others.removeAll(listHostMembers(cluster, archives));
+          others.removeAll(listHostMembers(cluster, List.of(Scripts.getLeader(cluster))));
+          List<SimulatedMember> fullHost = listHostMembers(cluster, others.subList(0, 1));
+          List<SimulatedMember> survivors =
+              cluster.getMembers().stream().filter(it -> !crashed.contains(it)).toList();
+          SimulatedMember sender =
+              survivors.stream().filter(it -> !fullHost.contains(it)).findFirst().orElseThrow();
+          crashed.forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMinutes(1)));
+          cluster.getFaults().partition(fullHost, false, Duration.ofMillis(200));
+          fullHost.forEach(it -> setLogBytes(cluster, it, 1 << 20));
+          var random = new Random(1);
+          for (int index = 0; index < 40; index++) {
+            byte[] prefix = new byte[isCompressible ? 10_000 : 50_000];
+            random.nextBytes(prefix);
+            sender.send(Arrays.copyOf(prefix, 50_000));
+            cluster.runFor(Duration.ofMillis(4));
+          }
+          crashed.forEach(it -> cluster.getFaults().crash(it, true));
+
+          Scripts.awaitCondition(
+              cluster,
+              () -> survivors.stream().allMatch(it -> it.getApplication().getLastIndex() == 40),
+              TIMEOUT);
+          assertThat(cluster.sumCounter("node_memory_shortages")).isPositive();
+          assertThat(cluster.sumCounter("stream_gaps")).isZero();
+        });
+  }
+
+  private static List<SimulatedMember> listHostMembers(
+      Cluster cluster, List<SimulatedMember> members) {
+    List<String> hosts = members.stream().map(it -> it.getSelf().host()).toList();
+    return cluster.getMembers().stream().filter(it -> hosts.contains(it.getSelf().host())).toList();
+  }
+
+  private static void assertOutlastsUnorderedBlock(long logBytes, boolean isExtensible) {
     assertPasses(
         ClusterSettings.of(5).withHostCount(3),
         cluster -> {
+          if (isExtensible) {
+            cluster.getWorld().allowLogExtensions();
+          }
           List<SimulatedMember> senders = SharedMemoryScripts.listMembers(cluster, 0, 1, 4);
           SimulatedMember writer = senders.getLast();
           List<SimulatedMember> host = senders.subList(1, 3);

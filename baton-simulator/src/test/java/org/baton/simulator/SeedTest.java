@@ -18,7 +18,6 @@ import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.schedule.Profile;
 import org.baton.simulator.schedule.RandomRun;
 import org.baton.simulator.schedule.RunSettings;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,9 +69,6 @@ final class SeedTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "H81: stopped members pin half of a log that the majority needs",
-      failure = "Expecting empty but was: \\[no_deadlock: with faults only on the nodes [^:]* s\\]")
   void smallLogsStallNoSender() {
     assertGapSeedPasses(117);
   }

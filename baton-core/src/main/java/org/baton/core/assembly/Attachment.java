@@ -154,6 +154,9 @@ final class Attachment {
       current.consumeOnProtocolThread(local.turnBudget());
     }
     delegation.runOnce();
+    if (current != null) {
+      current.copyOverrunSlots();
+    }
     if (links.updateStandbyLinks(delegation.isDelegate()) && memory != null) {
       // During a takeover, the mapping would block the start of the successor's threads.
       memory.prefaultLog();

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 
 /**
  * Finds chunks of the preallocated log for one writer, which may have been deposed without knowing
- * it. No method makes a system call, unless a member that has died still has a pin.
+ * it. Only an extension, or the pin of a member that has died, needs a system call.
  *
  * <p>A chunk's tag is the log position of its end. A chunk is free if it ends at or below a
  * published start of the log, and overlaps no pin. A writer extends its pin, and then claims a free
@@ -81,12 +81,34 @@ final class ChunkAllocator {
 
   LogSpace measureSpace(long publishedStart) {
     scanChunks(publishedStart);
-    long totalBytes = (long) Math.max(tags.length - RESERVED_CHUNK_COUNT, 0) * chunkBytes;
-    long usableBytes = totalBytes;
+    long totalBytes =
+        Math.max(region.getWord(Layout.LOG_CHUNK_COUNT) - RESERVED_CHUNK_COUNT, 0) * chunkBytes;
+    long pinnedBytes = 0;
     for (int index = RESERVED_CHUNK_COUNT; index < usedCount; index++) {
-      usableBytes -= occupied.get(index) && tags[index] <= publishedStart ? chunkBytes : 0;
+      pinnedBytes += occupied.get(index) && tags[index] <= publishedStart ? chunkBytes : 0;
     }
-    return new LogSpace(totalBytes, usableBytes, (long) countFreeChunks() * chunkBytes);
+    return new LogSpace(
+        totalBytes,
+        pinnedBytes,
+        (long) countFreeChunks() * chunkBytes,
+        region.getWord(Layout.EXTENSION_CHUNK_COUNT) * chunkBytes);
+  }
+
+  /** Adds chunks to an allocated log. Returns false if the host has no memory for them. */
+  boolean tryExtendLog(long chunkCount) {
+    long initialCount = region.getWord(Layout.LOG_CHUNK_COUNT);
+    long extensionCount = region.getWord(Layout.EXTENSION_CHUNK_COUNT);
+    int firstIndex = (int) (initialCount + extensionCount);
+    if (initialCount == 0
+        || firstIndex + chunkCount > Layout.MAX_CHUNK_COUNT
+        || !region.allocate(
+            Layout.getChunkAddress(firstIndex, chunkBytes), chunkCount * chunkBytes)) {
+      return false;
+    }
+    // The writer of another term may have extended the log meanwhile.
+    return region.compareAndSetWord(
+            Layout.EXTENSION_CHUNK_COUNT, extensionCount, extensionCount + chunkCount)
+        || tryExtendLog(chunkCount);
   }
 
   private void extendPin(long end) {
@@ -104,7 +126,9 @@ final class ChunkAllocator {
   }
 
   private void readTags() {
-    int chunkCount = (int) region.getWord(Layout.LOG_CHUNK_COUNT);
+    int chunkCount =
+        (int)
+            (region.getWord(Layout.LOG_CHUNK_COUNT) + region.getWord(Layout.EXTENSION_CHUNK_COUNT));
     if (tags.length != chunkCount) {
       tags = new long[chunkCount];
       region.prefault(Layout.getChunkAddress(0, chunkBytes), (long) chunkCount * chunkBytes);

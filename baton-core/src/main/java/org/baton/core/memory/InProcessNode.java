@@ -58,6 +58,7 @@ public final class InProcessNode {
   private final TreeMap<Long, Entry> entries = new TreeMap<>();
   private final Map<Integer, Region> regionsBySlot = new HashMap<>();
   private volatile long logBytes = NodeRegion.DEFAULT_LOG_BYTES;
+  private volatile boolean isLogExtensible = true;
 
   /**
    * Creates a shared node, whose members all read {@code clock}. Without an {@code interner} for
@@ -107,6 +108,11 @@ public final class InProcessNode {
     if (region.getWord(Layout.LOG_CHUNK_COUNT) > 0) {
       region.setWord(Layout.LOG_CHUNK_COUNT, byteCount / chunkBytes);
     }
+  }
+
+  /** With false, the host has no memory to extend the log, as if its directory were full. */
+  public void setLogExtensible(boolean isExtensible) {
+    isLogExtensible = isExtensible;
   }
 
   /** Returns the size of the entries that have not been overwritten. */
@@ -214,6 +220,9 @@ public final class InProcessNode {
 
     @Override
     public boolean allocate(long address, long byteCount) {
+      if (!isLogExtensible && address > Layout.getChunkAddress(0, chunkBytes)) {
+        return false;
+      }
       thread.onAllocated(byteCount);
       return true;
     }

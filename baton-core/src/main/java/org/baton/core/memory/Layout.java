@@ -11,6 +11,7 @@ final class Layout {
   static final int SLOT_COUNT = 2 * CACHE_LINE_WORDS;
   static final int ATTACH_COUNT = SLOT_COUNT + 1;
   static final int LOG_CHUNK_COUNT = SLOT_COUNT + 2;
+  static final int EXTENSION_CHUNK_COUNT = SLOT_COUNT + 3;
   static final int CACHE_END_PAGE = 3 * CACHE_LINE_WORDS;
   static final int CACHE_REFUSED_SLOT = CACHE_END_PAGE + 1;
   static final int CACHE_BATCHES = 4 * CACHE_LINE_WORDS;

@@ -75,10 +75,14 @@ public final class LogWriter extends LogView {
    * Appends a record that {@code body} writes to a buffer of {@code byteCount} bytes, and returns
    * its position. If {@code body} throws, nothing is appended.
    *
-   * @throws UncheckedIOException if even the reserved memory is exhausted
+   * @throws UncheckedIOException if the reserved memory is exhausted, and the log cannot be
+   *     extended
    */
   public long append(int type, int byteCount, Consumer<ByteBuffer> body) {
     long position = tryAppend(type, byteCount, Reserve.PROTOCOL, body);
+    if (position == NodeMemory.NO_POSITION && tryExtendLog(byteCount + getReserveBytes())) {
+      position = tryAppend(type, byteCount, Reserve.PROTOCOL, body);
+    }
     if (position == NodeMemory.NO_POSITION) {
       throw new UncheckedIOException(
           new IOException(
@@ -150,6 +154,14 @@ public final class LogWriter extends LogView {
   /** Returns the size of the memory that only {@link Reserve#PROTOCOL} can use. */
   public long getReserveBytes() {
     return (long) ChunkAllocator.RESERVED_CHUNK_COUNT * region.getChunkBytes();
+  }
+
+  /**
+   * Adds chunks for at least {@code byteCount}, which the node keeps until its last member stops.
+   * Returns false if the host has no memory for them.
+   */
+  public boolean tryExtendLog(long byteCount) {
+    return allocator.tryExtendLog(SplitRecord.countChunks(byteCount, region.getChunkBytes()));
   }
 
   public LogSpace measureSpace() {

@@ -80,7 +80,9 @@ public final class NodeMemory implements AutoCloseable {
     return region.isShared();
   }
 
-  /** Returns the log's fixed size, or 0 until a second member attaches and so allocates the log. */
+  /**
+   * Returns the log's initial size, or 0 until a second member attaches and so allocates the log.
+   */
   public long getLogCapacityBytes() {
     return region.getWord(Layout.LOG_CHUNK_COUNT) * region.getChunkBytes();
   }

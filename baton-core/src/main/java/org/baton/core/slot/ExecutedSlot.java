@@ -2,6 +2,7 @@ package org.baton.core.slot;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.baton.api.Application;
 import org.baton.api.MessagePosition;
 import org.baton.api.Peer;
@@ -184,6 +185,19 @@ public final class ExecutedSlot {
   /** Gives its runs to a slot that was created without any, and that no other thread has yet. */
   public void setPackedRuns(PackedRuns value) {
     packedRuns = value;
+  }
+
+  /**
+   * Makes this slot independent of the node's log. {@code copier} returns a block that outlasts the
+   * slot's pin. No other thread may be reading the slot.
+   */
+  public synchronized void detachFromNodeLog(UnaryOperator<Block> copier) {
+    size = estimateSize();
+    runs =
+        getRuns().stream()
+            .map(run -> new DeliveredRun(run.sender(), copier.apply(run.block()), run.runIndex()))
+            .toList();
+    packedRuns = null;
   }
 
   /** Returns the last sequence that a sender's runs in this slot have taken, or 0. */

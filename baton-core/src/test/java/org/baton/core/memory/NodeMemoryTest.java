@@ -286,6 +286,7 @@ class NodeMemoryTest {
   void exhaustedMemoryRefusesOptionalRecordsFirst() {
     reader.close();
     node.setLogCapacityBytes(40 * CHUNK_BYTES);
+    node.setLogExtensible(false);
 
     assertThat(Stream.of(Reserve.values()).map(this::fillChunks)).containsExactly(32, 0, 8);
     assertThatThrownBy(() -> appendRecord(writer, 5, 8))
@@ -295,6 +296,21 @@ class NodeMemoryTest {
     writer.truncate(writer.getEnd());
     writer.commit();
     assertThat(writer.tryAppend(6, 8, Reserve.NONE, _ -> {})).isPositive();
+  }
+
+  @Test
+  void requiredRecordExtendsAnExhaustedLogButRaisesNoLimit() {
+    node.setLogCapacityBytes(40 * CHUNK_BYTES);
+    Stream.of(Reserve.values()).forEach(this::fillChunks);
+
+    long position = appendRecord(writer, 5, 8);
+    writer.commit();
+
+    assertThat(reader.refresh(Long.MAX_VALUE)).isTrue();
+    assertThat(reader.getType(position)).isEqualTo(5);
+    LogSpace space = requireNonNull(second.tryTakeOver(1)).measureSpace();
+    assertThat(space.extensionBytes()).isPositive();
+    assertThat(space.usableBytes()).isEqualTo(32L * CHUNK_BYTES);
   }
 
   @Test

@@ -25,6 +25,7 @@ public final class Simulation {
           "recoveries_opened",
           "takeovers",
           "node_skips",
+          "node_log_extensions",
           "node_log_overruns",
           "node_memory_shortages",
           "ordering_deadlines_missed",

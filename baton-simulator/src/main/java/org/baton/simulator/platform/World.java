@@ -24,6 +24,7 @@ public final class World {
   private final SimulatedNetwork network;
 
   private final Map<Long, InProcessNode> nodesById = new HashMap<>();
+  private boolean areLogsExtensible;
   private final Map<String, Long> clockErrorsByHost = new HashMap<>();
   private long startEpochMicros;
   private final ByteInterner interner = new ByteInterner();
@@ -89,6 +90,7 @@ public final class World {
             hasCosts() ? interner::internBytes : null,
             events::getNanos);
     node.setLogCapacityBytes(logBytes.getAsLong());
+    node.setLogExtensible(areLogsExtensible);
     nodesById.put(nodeId, node);
     return node;
   }
@@ -103,6 +105,15 @@ public final class World {
   /** Draws the size of the log of each node that is created from now on. */
   public void setLogBytes(LongSupplier sizes) {
     logBytes = sizes;
+  }
+
+  /**
+   * Lets every present and future node extend its log. Until then, the hosts' directories count as
+   * full, so that no extension hides a shortage that running members cause.
+   */
+  public void allowLogExtensions() {
+    areLogsExtensible = true;
+    nodesById.values().forEach(node -> node.setLogExtensible(true));
   }
 
   /** Returns the memory of a node, unless it is private. */

@@ -61,6 +61,7 @@ public final class RandomRun {
     return new Simulation(seed, settings.cluster(), traceOutput)
         .run(
             cluster -> {
+              cluster.getWorld().allowLogExtensions();
               drawLogSizes(cluster.getWorld(), seed, settings.workload());
               if (settings.hasClockFaults()) {
                 new ClockSchedule(cluster, seed, settings).start();

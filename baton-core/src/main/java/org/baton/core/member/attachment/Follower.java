@@ -146,6 +146,9 @@ public final class Follower {
       platform.getProtocolExecutor().execute(onNodeSilent);
     }
     publishReport(pollNanos);
+    if (pins.hasOverrunSlots()) {
+      platform.getProtocolExecutor().execute(() -> {});
+    }
     // A deposed delegate may have taken the signal for the ring's runs.
     if (!suspended
         && (isOverrun
@@ -197,6 +200,16 @@ public final class Follower {
     long firstEnd = first == null ? 0 : first.endPosition();
     consumeRecords(record -> record.endPosition() == firstEnd || !budget.isExhausted());
     isBudgetExhausted = budget.isExhausted();
+  }
+
+  /** Runs on the protocol thread, which alone reads undurable slots without this object's lock. */
+  public void copyOverrunSlots() {
+    if (pins.hasOverrunSlots()) {
+      synchronized (this) {
+        pins.copyOverrunSlots();
+      }
+      memory.wakeNodeThread();
+    }
   }
 
   /**

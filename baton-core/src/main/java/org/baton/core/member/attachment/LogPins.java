@@ -1,18 +1,26 @@
 package org.baton.core.member.attachment;
 
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import org.baton.core.block.Block;
 import org.baton.core.member.delivery.SlotMemory;
 import org.baton.core.memory.LogReader;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.memory.PinnedRecords;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.spi.service.BlockId;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one member keeps of its node's log. It pins only what its threads may be reading: the
  * records that it is decoding, the slots that wait for their durability, and the slot in a
  * callback. None of these grows while it is stopped. The delegate keeps the durable slots that wait
- * for the application until it needs their space. Thread-safe.
+ * for the application until it needs their space.
+ *
+ * <p>No history has the undurable slots, and the vote that makes them durable may need their space.
+ * So this member copies those that the log has overrun. See model/space.pml. Thread-safe.
  */
 public final class LogPins implements SlotMemory {
   /** Finds the lowest start among the slots after a given one. */
@@ -47,13 +55,23 @@ public final class LogPins implements SlotMemory {
     }
   }
 
+  /** Bounds the time for which copies occupy the protocol thread. */
+  private static final long MAX_COPIED_BYTES_PER_TURN = 4 << 20;
+
+  /** The blocks of the copied slots up to {@code lastSlot}. */
+  private record CopiedBlocks(long lastSlot, Collection<Block> blocks) {}
+
   private final NodeMemory memory;
   private final LogReader reader;
   private final PinnedRecords undurablePin;
-  private final SlotStarts undurableSlots = new SlotStarts();
+  private final ArrayDeque<ExecutedSlot> pinnedSlots = new ArrayDeque<>();
+  private final SlotStarts pinnedStarts = new SlotStarts();
+  private final ArrayDeque<CopiedBlocks> copies = new ArrayDeque<>();
   private final SlotStarts unreleasedSlots = new SlotStarts();
   private long floorPosition;
-  private long durableSlot;
+
+  /** The slots up to this one are durable or copied. */
+  private long unpinnedSlot;
 
   LogPins(NodeMemory memory, LogReader reader) {
     this.memory = memory;
@@ -72,7 +90,8 @@ public final class LogPins implements SlotMemory {
   /** Called while the reader covers {@code slot}, before the floor that follows it is added. */
   synchronized void addSlot(ExecutedSlot slot) {
     if (slot.isInNodeLog()) {
-      undurableSlots.addSlot(slot);
+      pinnedSlots.add(slot);
+      pinnedStarts.addSlot(slot);
       unreleasedSlots.addSlot(slot);
       advanceUndurablePin(slot.getLogEnd());
     }
@@ -85,7 +104,33 @@ public final class LogPins implements SlotMemory {
 
   /** Only callbacks still read the slots up to {@code slotIndex}. */
   synchronized void setDurableSlot(long slotIndex) {
-    durableSlot = Math.max(durableSlot, slotIndex);
+    unpinnedSlot = Math.max(unpinnedSlot, slotIndex);
+    while (!pinnedSlots.isEmpty() && pinnedSlots.element().getSlotIndex() <= unpinnedSlot) {
+      pinnedSlots.remove();
+    }
+  }
+
+  /** Tells whether only this member's pin keeps a slot that is not durable. */
+  synchronized boolean hasOverrunSlots() {
+    return !pinnedSlots.isEmpty()
+        && pinnedStarts.removeSlots(unpinnedSlot) < memory.getState().start();
+  }
+
+  /**
+   * Copies some of those slots, with their blocks in compressed form, and unpins them. No other
+   * thread may be reading a slot that is not durable.
+   */
+  synchronized void copyOverrunSlots() {
+    Map<BlockId, Block> blocks = new HashMap<>();
+    for (long byteCount = 0; byteCount < MAX_COPIED_BYTES_PER_TURN && hasOverrunSlots(); ) {
+      ExecutedSlot slot = pinnedSlots.remove();
+      slot.detachFromNodeLog(
+          block -> blocks.computeIfAbsent(block.getId(), _ -> block.retainSmallestForm()));
+      unpinnedSlot = slot.getSlotIndex();
+      byteCount += slot.estimateSize().storedBytes();
+    }
+    copies.add(new CopiedBlocks(unpinnedSlot, blocks.values()));
+    advanceUndurablePin(0);
   }
 
   /**
@@ -99,17 +144,25 @@ public final class LogPins implements SlotMemory {
     memory.setBacklogPosition(Math.max(backlogStart, logStart));
     advanceUndurablePin(0);
     reader.release(floorPosition);
+    releaseCopies(releasedSlot);
     return overrunSlot > releasedSlot ? overrunSlot : 0;
   }
 
-  /** Ends the validity of the slots that are not durable. */
-  void close() {
+  /** Ends the validity of the slots that are copied, or not durable. */
+  synchronized void close() {
+    pinnedSlots.clear();
     undurablePin.close();
+    releaseCopies(Long.MAX_VALUE);
+  }
+
+  private void releaseCopies(long releasedSlot) {
+    while (!copies.isEmpty() && copies.element().lastSlot() <= releasedSlot) {
+      copies.remove().blocks().forEach(Block::release);
+    }
   }
 
   /** A pin's start cannot decrease, so it must not pass the blocks of future slots. */
   private void advanceUndurablePin(long end) {
-    undurablePin.advanceRange(
-        Math.min(undurableSlots.removeSlots(durableSlot), floorPosition), end);
+    undurablePin.advanceRange(Math.min(pinnedStarts.removeSlots(unpinnedSlot), floorPosition), end);
   }
 }

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * On a coordinator, keeps the blocks that are ordered but not durable within what the nodes' logs
- * can hold. A node can then hold its next slot however far it lags, and so reaches the sync reports
- * that free its log. The limit depends on the logs' sizes, and on no node's progress.
+ * can hold. A slot carries a decision that covers the leader's durable point, so a node that gives
+ * up its executed slots can hold the next one, however far it lags. The limit depends on the logs'
+ * sizes, and on no node's progress.
  */
 public final class UndurableLimit implements Group.Events {
   /** Identifies this limit to {@link GroupLog#limitOrdering}. */
@@ -26,16 +27,8 @@ public final class UndurableLimit implements Group.Events {
   /** The smallest log holds this. It stands for the limit of a node that has not reported yet. */
   private static final long MIN_LOG_LIMIT_BYTES = 16 << 20;
 
-  /**
-   * Members pin the undurable blocks as one range, with the records of all slots between them. Each
-   * slot's records list the earlier undurable slots, so their number is limited too.
-   */
+  /** Each slot's records list the earlier undurable slots, so their number is limited too. */
   private static final long MAX_UNDURABLE_SLOT_COUNT = 1000;
-
-  // Estimates of those records.
-  private static final long SLOT_BYTES = 1 << 10;
-  private static final long SLOT_BYTES_PER_MEMBER = 32;
-  private static final long STATE_BYTES_PER_MEMBER = 2 << 10;
 
   private final GroupLog log;
   private final Group group;
@@ -43,11 +36,6 @@ public final class UndurableLimit implements Group.Events {
   private final Statuses statuses;
   private @Nullable Roster roster;
   private long limitBytes = Long.MAX_VALUE;
-  private int memberCount;
-  private long lastDurableSlot;
-
-  /** The estimated size of the records other than blocks since the durable slot last advanced. */
-  private long controlBytes;
 
   /** Must be notified after the provider of {@link Archives}. */
   public UndurableLimit(ModuleContext context) {
@@ -62,9 +50,7 @@ public final class UndurableLimit implements Group.Events {
   public void onState(GroupState state, Roster newRoster) {
     roster = newRoster;
     limitBytes = computeLimitBytes(newRoster);
-    memberCount = state.membership().voters().size();
     limitOrdering();
-    controlBytes += STATE_BYTES_PER_MEMBER * (memberCount + state.membership().departures().size());
   }
 
   @Override
@@ -78,20 +64,15 @@ public final class UndurableLimit implements Group.Events {
     if (roster != null && slot.getMessageCount() == 0) {
       limitBytes = computeLimitBytes(roster);
     }
-    controlBytes += SLOT_BYTES + SLOT_BYTES_PER_MEMBER * memberCount;
     limitOrdering();
   }
 
   private void limitOrdering() {
     long durableSlot = archives.getDurablePoint().position().slotIndex();
-    if (durableSlot != lastDurableSlot) {
-      lastDurableSlot = durableSlot;
-      controlBytes = 0;
-    }
     long byteCount = limitBytes;
     if (byteCount < Long.MAX_VALUE) {
       boolean isStalled = group.getExecutedSlot() - durableSlot > MAX_UNDURABLE_SLOT_COUNT;
-      byteCount = isStalled ? 0 : byteCount - controlBytes - group.countHeldBytes();
+      byteCount = isStalled ? 0 : byteCount - group.countHeldBytes();
     }
 
     log.limitOrdering(LIMIT_ID, durableSlot, byteCount);

@@ -28,7 +28,9 @@ import org.baton.core.memory.Reserve;
 import org.baton.core.node.block.BlockLog;
 import org.baton.core.node.block.BlockStoreModule;
 import org.baton.core.system.Counters;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.service.BlockId;
+import org.slf4j.Logger;
 
 /**
  * The delegate's side of the node's log. It is <b>enabled</b> only while another process is
@@ -36,9 +38,11 @@ import org.baton.spi.service.BlockId;
  *
  * <p>The log keeps what a successor needs, and what the members have yet to consume. When it runs
  * short, it <b>overruns</b> the members that need its oldest part, and they read that from the
- * history.
+ * history. A block that still finds no space starts a {@link BlockRefusal}.
  */
 public final class NodeLog implements BlockLog {
+  private static final Logger LOG = PlainTextLogger.getLogger(NodeLog.class);
+
   /** Bounds the time for which copies of retained blocks occupy the protocol thread. */
   private static final long MAX_COPIED_BYTES_PER_TURN = 16 << 20;
 
@@ -65,10 +69,13 @@ public final class NodeLog implements BlockLog {
 
   private final PositionStall firstBlockStall = new PositionStall();
   private final PositionStall floorStall = new PositionStall();
+  private final BlockRefusal slotRefusal = new BlockRefusal();
+  private final BlockRefusal ownBlockRefusal = new BlockRefusal();
   private final NodeMemory memory;
   private final LogWriter writer;
   private final Counters.Counter shortageCount;
   private final Counters.Counter overrunCount;
+  private final Counters.Counter extensionCount;
 
   /** The blocks that the store may still retain, in the order of their positions. */
   private final SequencedMap<BlockId, Long> blockPositions = new LinkedHashMap<>();
@@ -92,9 +99,6 @@ public final class NodeLog implements BlockLog {
   /** A block has found no space since the last truncation. */
   private boolean hasRefusedBlock;
 
-  /** The blocks of the last slot that the node tried to hold have found no space. */
-  private boolean isRefusingSlot;
-
   private boolean isShort;
   private boolean isTruncationDue;
   private long truncatedEnd;
@@ -114,12 +118,17 @@ public final class NodeLog implements BlockLog {
   private boolean needsWakeUp;
   private List<MemberSlot> membersToWake = List.of();
 
+  /** They give up their pins once they see the start that this turn publishes. */
+  private final List<MemberSlot> overrunMembers = new ArrayList<>();
+
   public NodeLog(NodeMemory memory, LogWriter writer, Counters counters) {
     this.shortageCount = counters.register("node_memory_shortages");
     this.overrunCount = counters.register("node_log_overruns");
+    this.extensionCount = counters.register("node_log_extensions");
     this.memory = memory;
     this.writer = writer;
-    measureSpace();
+    this.space = writer.measureSpace();
+    this.measuredEnd = writer.getEnd();
   }
 
   public NodeMemory getMemory() {
@@ -145,8 +154,14 @@ public final class NodeLog implements BlockLog {
     return getFirstPosition(blockPositions);
   }
 
-  /** Returns {@link LogSpace#usableBytes}, or Long.MAX_VALUE until a second member has attached. */
+  /**
+   * Returns the size of the log that executed slots may share: {@link LogSpace#usableBytes}, 0
+   * while a block needs their space, or Long.MAX_VALUE until a second member has attached.
+   */
   public long getUsableBytes() {
+    if (slotRefusal.isReleaseDue() || ownBlockRefusal.isReleaseDue()) {
+      return 0;
+    }
     return space.totalBytes() == 0 ? Long.MAX_VALUE : space.usableBytes();
   }
 
@@ -162,6 +177,8 @@ public final class NodeLog implements BlockLog {
       membersToWake.forEach(MemberSlot::wakeNodeThread);
     }
     membersToWake = List.of();
+    overrunMembers.forEach(MemberSlot::wakeNodeThread);
+    overrunMembers.clear();
     return true;
   }
 
@@ -191,12 +208,19 @@ public final class NodeLog implements BlockLog {
 
   @Override
   public boolean tryAddBlocks(List<Block> blocks) {
+    if (blocks.isEmpty()) {
+      // A recovery may drop a refused slot and propose it again, so an opening slot ends no
+      // refusal.
+      return true;
+    }
     confirmFills(blocks);
     // A part of a slot's blocks would only keep the memory full.
-    isRefusingSlot =
-        (enabled && !hasSpace(countMissingBytes(blocks)))
-            || !blocks.stream().allMatch(block -> tryAddBlock(block, block::writeShared));
-    return !isRefusingSlot || refuseBlocks();
+    long byteCount = countMissingBytes(blocks);
+    boolean isAdded =
+        (!enabled || hasSpace(byteCount))
+            && blocks.stream().allMatch(block -> tryAddBlock(block, block::writeShared));
+    recordAttempt(slotRefusal, isAdded, byteCount, "the blocks of the next slot");
+    return isAdded;
   }
 
   @Override
@@ -212,7 +236,8 @@ public final class NodeLog implements BlockLog {
     boolean isAdded =
         (!enabled || hasSpace(byteCount)) && tryAddBlock(packed.block(), packed::writeShared);
     writer.setCopyBytes(largestBlockBytes);
-    return isAdded || refuseBlocks();
+    recordAttempt(ownBlockRefusal, isAdded, byteCount, "a block of its own lane");
+    return isAdded;
   }
 
   /**
@@ -330,7 +355,10 @@ public final class NodeLog implements BlockLog {
       position = Math.min(position, member.findRequiredPosition(minPosition));
     }
     for (MemberSlot member : isShort ? memory.listMembers() : List.<MemberSlot>of()) {
-      overrunCount.add(member.findRequiredPosition(start) < position ? 1 : 0);
+      if (member.findRequiredPosition(start) < position) {
+        overrunCount.increment();
+        overrunMembers.add(member);
+      }
     }
     writer.truncate(position);
     if (isShort && enabled) {
@@ -367,13 +395,8 @@ public final class NodeLog implements BlockLog {
   }
 
   /** Returns Long.MAX_VALUE if the node has no log. */
-  long getMaxUndurableBytes(boolean isGroupStalled) {
-    if (measureSpace().totalBytes() == 0) {
-      return Long.MAX_VALUE;
-    }
-    return isGroupStalled && isRefusingSlot
-        ? space.getMinUndurableBytes()
-        : space.getMaxUndurableBytes();
+  long getMaxUndurableBytes() {
+    return measureSpace().totalBytes() == 0 ? Long.MAX_VALUE : space.getMaxUndurableBytes();
   }
 
   void wakeMembersAfterCommit(List<MemberSlot> members) {
@@ -442,8 +465,17 @@ public final class NodeLog implements BlockLog {
   }
 
   private LogSpace measureSpace() {
+    long previousExtensionBytes = space.extensionBytes();
     space = writer.measureSpace();
     measuredEnd = writer.getEnd();
+    if (space.extensionBytes() > previousExtensionBytes) {
+      extensionCount.increment();
+      LOG.warn(
+          "node {} has extended its log by {} bytes of shared memory: {}",
+          memory.getNodeId(),
+          space.extensionBytes() - previousExtensionBytes,
+          describeSpace());
+    }
     return space;
   }
 
@@ -502,11 +534,37 @@ public final class NodeLog implements BlockLog {
     unconfirmedFills.remove(id);
   }
 
-  /** Returns false. */
-  private boolean refuseBlocks() {
+  /** The store repeats a refused attempt after each tick. */
+  private void recordAttempt(
+      BlockRefusal refusal, boolean isAdded, long byteCount, String subject) {
+    if (isAdded) {
+      refusal.reset();
+      return;
+    }
     shortageCount.add(isShort() ? 0 : 1);
     hasRefusedBlock = true;
-    return false;
+    refusal.recordFailure(memory.getHostNanos());
+    if (!refusal.isExtensionDue()) {
+      return;
+    }
+    // A record takes at most twice its size.
+    if (writer.tryExtendLog(2 * byteCount + space.totalBytes() / 4)) {
+      refusal.reset();
+    } else if (refusal.pollReport()) {
+      LOG.warn(
+          "node {} has had no space for {} ({} bytes) for a second, and the shared memory directory"
+              + " has none to extend its log: {}. Free space there, or kill the stopped members",
+          memory.getNodeId(),
+          subject,
+          byteCount,
+          describeSpace());
+    }
+  }
+
+  private String describeSpace() {
+    return "its records take %d bytes, stopped members or running callbacks pin %d more, and %d are free"
+        .formatted(
+            writer.getEnd() - writer.getState().start(), space.pinnedBytes(), space.freeBytes());
   }
 
   private boolean tryAddBlock(Block block, Consumer<ByteBuffer> body) {

@@ -27,10 +27,8 @@ import org.baton.core.state.Command;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
 import org.baton.core.system.LocalMember;
-import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
-import org.baton.spi.service.Clock;
 
 /** Receives the reports, requests, runs and acknowledgements of this node's members. */
 public final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Events {
@@ -60,7 +58,6 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
   private final DelegatePort delegate;
   private final NodeLog nodeLog;
   private final ByteBufAllocator allocator;
-  private final Clock clock;
   private final GroupLog log;
   private final NodeMembers.Events events;
   private final AcknowledgementCounter acknowledgements;
@@ -73,7 +70,6 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
     this.delegate = delegate;
     this.nodeLog = nodeLog;
     this.allocator = local.platform().getNetwork().getAllocator();
-    this.clock = context.require(Clock.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.events = context.getNotifier(NodeMembers.SERVICE);
     this.acknowledgements = new AcknowledgementCounter(context, nodeLog, events);
@@ -234,14 +230,9 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
     return getDelegateReport().releasedSlot();
   }
 
-  /**
-   * If the group waits for a slot that this node cannot hold, the next leader would propose it
-   * again. The lowest limit makes it drop the runs that wait for a predecessor, and propose less.
-   */
   @Override
   public long getMaxUndurableBytes() {
-    long stallNanos = clock.getNanos() - log.getProgress().lastProgressNanos();
-    return nodeLog.getMaxUndurableBytes(stallNanos > TimingConfig.DEFAULT.getStallTimeoutNanos());
+    return nodeLog.getMaxUndurableBytes();
   }
 
   @Override
