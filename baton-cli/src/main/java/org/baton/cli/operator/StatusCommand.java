@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.baton.api.ArchiveStatus;
 import org.baton.api.MemberStatus;
 import org.baton.api.ModuleSpec;
@@ -14,6 +15,7 @@ import org.baton.api.Peer;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.Stall;
 import org.baton.core.node.health.MemberHealth;
+import org.baton.core.state.ArchiveHosts;
 import org.baton.core.text.PlainText;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.MemberReport;
@@ -49,7 +51,10 @@ public final class StatusCommand extends AdminCommand {
     lines.addAll(ArchiveTable.formatTable(report.status().archive()));
     lines.addAll(StatusTables.create(showsAllRows).formatTables(report));
     console.printReport(report, lines);
-    report.zones().warnings().forEach(warning -> console.printError("warning: " + warning));
+    Stream.concat(
+            ArchiveHosts.findWarning(report.status().archive().members()).stream(),
+            report.zones().warnings().stream())
+        .forEach(warning -> console.printError("warning: " + warning));
     Optional.ofNullable(report.status().counters().get(TcpNetwork.CERTIFICATE_EXPIRY_GAUGE))
         .ifPresent(seconds -> CertificateExpiry.warnIfDue(console, Instant.ofEpochSecond(seconds)));
     if (!checkMajority(report, "its status may be out of date")) {

@@ -109,8 +109,13 @@ public record GroupState(
     return findRefusal().or(() -> UpgradeStatus.of(this).findConflict(level));
   }
 
-  /** Explains why a {@link Command.ChangeSetting} would have no effect. */
+  /** Explains why a member does not submit a {@link Command.ChangeSetting}. */
   public Optional<String> findSettingRefusal(Setting setting) {
+    return findSettingConflict(setting).or(() -> setting.findRisk(this));
+  }
+
+  /** Explains why a {@link Command.ChangeSetting} would have no effect. */
+  Optional<String> findSettingConflict(Setting setting) {
     return findRefusal().or(() -> setting.findConflict(this));
   }
 

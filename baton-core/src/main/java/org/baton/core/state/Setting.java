@@ -12,6 +12,14 @@ public sealed interface Setting {
   /** Explains why a group in {@code state} cannot have this value. */
   Optional<String> findConflict(GroupState state);
 
+  /**
+   * Explains why a member does not submit this value. Unlike {@link #findConflict}, it is no part
+   * of the replicated transition, so releases may differ.
+   */
+  default Optional<String> findRisk(GroupState state) {
+    return Optional.empty();
+  }
+
   /** Returns the operator's command. */
   String describe();
 
@@ -57,18 +65,9 @@ public sealed interface Setting {
       if (voters.stream().noneMatch(voter -> voter.host().equals(host))) {
         return Optional.of("no member of the view has the host '" + host + "'");
       }
-      List<Peer> others =
-          voters.stream()
-              .filter(
-                  it ->
-                      !it.host().equals(host)
-                          && !state.settings().drainedHosts().contains(it.host()))
-              .toList();
-      Zones zones = new Zones(state.membership());
+      List<Peer> others = listOtherMembers(state);
       int requiredCount =
-          Math.max(
-              Quorums.getMajoritySize(voters.size()),
-              state.durability().map(it -> it.getArchiveSize(others, zones)).orElse(0));
+          Math.max(Quorums.getMajoritySize(voters.size()), getArchiveSize(state, others));
       return others.size() < requiredCount
           ? Optional.of(
               "the other undrained hosts have %d members, but a majority and the archive need %d"
@@ -77,8 +76,31 @@ public sealed interface Setting {
     }
 
     @Override
+    public Optional<String> findRisk(GroupState state) {
+      List<Peer> others = listOtherMembers(state);
+      int size = getArchiveSize(state, others);
+      return isDrained && !ArchiveHosts.canSpread(others, size)
+          ? Optional.of(
+              "one of the other undrained hosts would have a majority of the %d archives"
+                  .formatted(size))
+          : Optional.empty();
+    }
+
+    @Override
     public String describe() {
       return (isDrained ? "drain " : "undrain ") + host;
+    }
+
+    private List<Peer> listOtherMembers(GroupState state) {
+      return state.membership().voters().stream()
+          .filter(
+              it -> !it.host().equals(host) && !state.settings().drainedHosts().contains(it.host()))
+          .toList();
+    }
+
+    private static int getArchiveSize(GroupState state, List<Peer> members) {
+      Zones zones = new Zones(state.membership());
+      return state.durability().map(it -> it.getArchiveSize(members, zones)).orElse(0);
     }
   }
 }

@@ -76,7 +76,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
                   membership, current.deployment(), views.build(), shutdown, features, settings);
           if (revision == settings.revision()
               && !setting.isInForce(state)
-              && state.findSettingRefusal(setting).isEmpty()) {
+              && state.findSettingConflict(setting).isEmpty()) {
             settings = settings.addChange(setting, orderedIndex, requester);
             if (setting instanceof Setting.ArchiveSize(int memberCount)) {
               views.setArchiveSize(memberCount);

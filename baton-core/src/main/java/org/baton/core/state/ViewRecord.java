@@ -114,9 +114,13 @@ public record ViewRecord(
         .filter(voters -> soleVoters.needsSecondCopy() && voters.size() > 1)
         .filter(voters -> voters.stream().map(Peer::host).distinct().count() == 1)
         .map(List::getFirst)
-        .filter(it -> Stream.of(it.host(), it.address()).noneMatch(LOOPBACK.asMatchPredicate()))
+        .filter(it -> !isOnLoopback(it))
         .map(Peer::host)
         .findFirst();
+  }
+
+  static boolean isOnLoopback(Peer member) {
+    return Stream.of(member.host(), member.address()).anyMatch(LOOPBACK.asMatchPredicate());
   }
 
   private boolean isOwnView(DurableView view) {

@@ -84,6 +84,7 @@ public final class ProgressCheck {
             member + " refuses a send in a healthy group: " + Refusal.fromCode(result));
       }
     }
+    ArchiveHostCheck.demandSpread(cluster);
     awaitConvergence();
     return Ending.CONVERGED;
   }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.baton.api.ArchiveMember.State;
+import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.core.service.Archives;
 import org.baton.core.service.DiskStatus;
@@ -22,6 +23,7 @@ import org.baton.core.service.ObservedMember;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.ResponseTimes;
 import org.baton.core.service.Statuses;
+import org.baton.core.state.ArchiveHosts;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
@@ -39,6 +41,9 @@ final class ArchivePolicy {
 
   private static final int MIN_NODES_TO_SEPARATE_DUTIES = 24;
 
+  /** Of any odd number of archives on two hosts, one host has a majority. */
+  private static final int TWO_HOST_SIZE = 4;
+
   private final PeerLiveness liveness;
   private final Statuses statuses;
   private final Archives archives;
@@ -52,7 +57,7 @@ final class ArchivePolicy {
     this.responses = context.require(ResponseTimes.SERVICE);
   }
 
-  /** Their members archive only if the group has too few others. */
+  /** Their members archive only if the group has too few other members or hosts. */
   void setDrainedHosts(List<String> hosts) {
     drainedHosts = hosts;
   }
@@ -60,7 +65,8 @@ final class ArchivePolicy {
   /**
    * Returns the ids of the members that should archive after {@code change}, in ascending order.
    * The choice is stable, and spreads over hosts and zones. A failed member without a replacement
-   * keeps its position, because a smaller set would deliver messages with fewer copies.
+   * keeps its position, because a smaller set would deliver messages with fewer copies. A
+   * member is no replacement if its host would get a majority, unless delivery needs it.
    */
   List<Long> selectNominees(
       Command.ChangeView change, Durability durability, Membership membership) {
@@ -112,6 +118,8 @@ final class ArchivePolicy {
           .forEach(candidates::addLast);
     }
 
+    Set<Peer> working = new HashSet<>(candidates);
+    working.removeIf(isLastResort);
     Set<Long> avoidedIds = collectAvoidedIds(durability, membership);
     candidates.stream()
         .filter(it -> avoidedIds.contains(it.id()))
@@ -130,7 +138,34 @@ final class ArchivePolicy {
     List<Peer> undrained =
         members.stream().filter(it -> !drainedHosts.contains(it.host())).toList();
     int size = durability.getArchiveSize(undrained, zones);
-    return ranking.stream().limit(size).map(Peer::id).sorted().toList();
+    boolean isAutomaticOnTwoHosts =
+        durability.archiveSize() == MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS
+            && members.stream().map(Peer::host).distinct().count() == 2;
+    Set<Peer> trusted = new HashSet<>(working);
+    Set<String> blockingHosts = collectBlockingHosts(durability, membership);
+    trusted.removeIf(it -> blockingHosts.contains(it.host()));
+    return ArchiveHosts.findSpreadSet(ranking, trusted, isAutomaticOnTwoHosts ? TWO_HOST_SIZE : size)
+        .orElseGet(() -> ArchiveHosts.selectFallbackSet(ranking, working, size))
+        .stream()
+        .map(Peer::id)
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * Returns the hosts of the archive members that delivery waits for. Their other members may share
+   * the disk, and delivery must not wait while each of them is tried.
+   */
+  private Set<String> collectBlockingHosts(Durability durability, Membership membership) {
+    if (!isDeliveryBlocked(durability, membership, List.of())) {
+      return Set.of();
+    }
+    Set<Long> syncingIds = new HashSet<>(archives.listMemberIds(State::isSyncing));
+    syncingIds.removeAll(listSilentIds(durability, membership));
+    return durability.getArchiveMembers().stream()
+        .filter(it -> !syncingIds.contains(it.id()))
+        .map(Peer::host)
+        .collect(Collectors.toSet());
   }
 
   /**

@@ -1,0 +1,15 @@
+# L34: a drain put two of three archives on one host
+
+**Found by** a model that tested 0.4.0 on real processes, with one disk for each host.
+
+**Symptom.** Three hosts had two members each. After `baton drain` of one, another had two archives, so its disk alone made messages durable. With that disk, 223 delivered messages were lost.
+
+**Cause.** Distinct hosts were only a preference in a ranking, from which drained and failed members were removed first. The drain's check counted members, not hosts.
+The same happened when one of three hosts had a failed disk or left, and when `archive-members` exceeded the number of hosts, because the further archives ignored hosts.
+
+**Fix.** [A limit for each host](../../decisions/archive-hosts.md), in `ArchiveHosts`. Such a drain is refused, and `baton status` warns where no placement meets the limit.
+
+**Tests.** `ArchiveHostsTest` of the simulator: its five scripts and two of its three random seeds failed before the fix. Every converged simulation now ends with the check `archive_hosts`.
+
+**Cost.** Three hosts cannot be drained. Two hosts have four default archives, not three. While one of three hosts has no working disk, its archive stays failed, so the crash of another archive member delays delivery until that is replaced.
+The leader applies the rule, so a group at level 2 has it whenever an upgraded member leads. A member of 0.4.0 still submits such a drain: the drained host then keeps its archive, and the command times out.
