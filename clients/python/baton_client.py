@@ -619,13 +619,17 @@ class Member:
     def open_name(self, name: str) -> None:
         """Become the owner of `name`. The result is a NameOpened, NameClosed or Refused event."""
         self._queue_name_request(_FrameType.OPEN_NAME, _encode_name(name))
-        self._open_names.pop(name, None)
+        if name in self._open_names:  # No call may follow: a signal handler could raise there.
+            del self._open_names[name]
 
     def send_named(self, name: str, number: int, payload: bytes, *, flush: bool = True) -> None:
         """Like send_message, under an open name. Its numbers increase, and may have gaps.
 
         The result is a NameAccepted, NameClosed or Refused event. A number that is not above all
         earlier ones is a repetition: it is confirmed, and not delivered.
+
+        If this call, open_name or retire_name raises, it has had no effect, or has ended the
+        connection. The next NameOpened then tells whether `number` was delivered.
         """
         encoded_name = self._get_open_name(name)
         if not 0 < number <= MAX_NUMBER:
@@ -738,9 +742,15 @@ class Member:
         self._cumulative_bytes[sequence] = self._cumulative_bytes[sequence - 1] + size
         self._last_sequence = sequence
         self._connection.output += frame
-        self._connection.end_update()
-        if flush or self._connection.is_output_full():
-            self._connection.flush()
+        try:
+            self._connection.end_update()
+            if flush or self._connection.is_output_full():
+                self._connection.flush()
+        except BaseException:
+            # Only an unnamed send has an id, by which the caller can learn that it was queued.
+            if frame_type != _FrameType.SEND:
+                self._connection.abort()
+            raise
         return sequence
 
     def _send_acknowledgement(self, frame_type: _FrameType, body: bytes) -> None:

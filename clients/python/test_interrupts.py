@@ -63,6 +63,25 @@ def interrupt_at_line(line_count, action):
         sys.settrace(None)
 
 
+def interrupt_at_call(call_count, action):
+    """Raise KeyboardInterrupt where CPython runs a handler. Return whether `action` got it."""
+    counter = itertools.count()
+
+    def profile(frame, event, _):
+        if frame.f_code.co_filename == baton.__file__ and event in ("call", "c_return"):
+            if next(counter) == call_count:
+                raise KeyboardInterrupt
+
+    sys.setprofile(profile)
+    try:
+        action()
+        return False
+    except KeyboardInterrupt:
+        return True
+    finally:
+        sys.setprofile(None)
+
+
 def run_handler_at_call(call_count, handler, action):
     """Run `handler` at a call in the client, as CPython would. Return whether it ran."""
     counter = itertools.count()
@@ -175,6 +194,29 @@ class InterruptTest(unittest.TestCase):
             self.assertIn(sends, [[], [(1, b"a")], [(1, b"b")], [(1, b"a"), (2, b"b")]])
             self.assertGreaterEqual(len(member.get_pending_ids()), len(sends))
         self.assertGreater(line_count, 5)
+
+    def test_named_call_that_raises_has_no_effect_or_ends_the_connection(self):
+        for call in (
+            lambda member: member.send_named("gateway", 1, b"a"),
+            lambda member: member.open_name("gateway"),
+            lambda member: member.retire_name("gateway"),
+        ):
+            for call_count in itertools.count():
+                member, daemon = self.connect_member()
+                opened = struct.pack(">I7sQ", 7, b"gateway", 0)
+                daemon.sendall(encode_frame(FrameType.NAME_OPENED, opened))
+                member.receive_event()
+                if not interrupt_at_call(call_count, lambda: call(member)):
+                    break
+                try:
+                    member.send_named("gateway", 1, b"b")
+                except baton.BatonError as error:
+                    self.assertEqual(error.code, "INTERRUPTED")
+                    continue
+                member.leave_group()
+
+                self.assertEqual([body[-1:] for _, body in read_frames(daemon)], [b"b"])
+            self.assertGreater(call_count, 5)
 
     def test_interrupt_at_any_line_of_a_receive_skips_no_message(self):
         for line_count in itertools.count():

@@ -267,7 +267,7 @@ public final class StackMember implements ManagedMember {
     Objects.requireNonNull(request, "request");
     CompletableFuture<SwapRecord> result =
         lifecycle.createFutureAfter(lifecycle.whenJoining(), "swap");
-    driver.getSwapRequests().add(request, lifecycle.whenJoining(), result);
+    sendQueue.runOrFail(() -> driver.getSwapRequests().add(request, lifecycle.whenJoining(), result));
     return result;
   }
 
@@ -288,17 +288,20 @@ public final class StackMember implements ManagedMember {
         () ->
             whenJoined()
                 .thenRun(() -> result.complete(getStatus().archive().restart().orElseThrow()));
-    lifecycle.executeOnProtocolThread(() -> modules.restart().forceRestart(awaitView, refuse));
-    lifecycle.failOnTermination(result);
+    submitRequest(() -> modules.restart().forceRestart(awaitView, refuse), result);
     return result;
   }
 
   @Override
   public CompletableFuture<Long> shutDownGroup() {
     CompletableFuture<Long> result = new CompletableFuture<>();
-    lifecycle.executeOnProtocolThread(() -> modules.shutdown().requestShutdown(result));
-    lifecycle.failOnTermination(result);
+    submitRequest(() -> modules.shutdown().requestShutdown(result), result);
     return result;
+  }
+
+  private void submitRequest(Runnable request, CompletableFuture<?> result) {
+    lifecycle.failOnTermination(result);
+    sendQueue.runOrFail(() -> lifecycle.executeOnProtocolThread(request));
   }
 
   @Override
@@ -395,8 +398,9 @@ public final class StackMember implements ManagedMember {
 
   @Override
   public CompletableFuture<Void> leave() {
-    driver.requestLeave();
-    return lifecycle.whenLeft();
+    CompletableFuture<Void> result = lifecycle.whenLeft();
+    sendQueue.runOrFail(driver::requestLeave);
+    return result;
   }
 
   /** Requests termination, and returns without waiting for it. */

@@ -1,6 +1,7 @@
 package org.baton.core.member.delivery;
 
-import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedList;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Member;
 import org.baton.api.ReadBarrierException;
@@ -22,7 +23,10 @@ public final class ReadBarriers {
   private final Platform platform;
   private final BarrierSequence sequences;
   private final DeliveryQueue deliveryQueue;
-  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+
+  @SuppressWarnings("JdkObsolete") // An ArrayDeque that fails to grow loses all its elements.
+  private final Deque<Batch> batches = new LinkedList<>();
+
   private boolean hasJoined;
   private boolean hasMajority;
   private @Nullable String terminationDetail;

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * it recognizes repetitions by itself, and the nodes only fence.
  *
  * <p>Senders take this object's lock. {@link OwnedNames} applies durable slots without it.
+ *
+ * <p>A call creates its result before it queues its request. Whatever can throw after that sets
+ * {@link SendQueue#failure}.
  */
 public final class OwnedName implements NamedSender {
   /** Learns what is durable, before the member's accepted sequence advances. It must not block. */
@@ -99,16 +102,17 @@ public final class OwnedName implements NamedSender {
   @Override
   public CompletableFuture<NamedSendResult> send(long number, ByteBuffer payload) {
     CompletableFuture<SendResult> queued = queue.createFuture();
+    CompletableFuture<NamedSendResult> outcome;
     long result;
-    boolean isRepetition;
     synchronized (this) {
-      isRepetition = number <= guard.getLastNumber();
+      boolean isRepetition = number <= guard.getLastNumber();
+      outcome = queued.thenApply(_ -> describeResult(number, isRepetition));
       result = enqueueUnlessFenced(number, payload, queued);
     }
     return result < 0
         ? CompletableFuture.completedFuture(
             new NamedSendResult.Refused(number, Refusal.fromCode(result)))
-        : queued.thenApply(_ -> describeResult(number, isRepetition));
+        : outcome;
   }
 
   @Override
@@ -130,10 +134,9 @@ public final class OwnedName implements NamedSender {
   @Override
   public CompletableFuture<Void> retire() {
     CompletableFuture<SendResult> queued = queue.createFuture();
+    CompletableFuture<Void> outcome = queued.thenRun(() -> requireOutcome(phase == Phase.RETIRED));
     long result = enqueueRetirement(queued);
-    return result < 0
-        ? CompletableFuture.failedFuture(describeRefusal(result))
-        : queued.thenRun(() -> requireOutcome(phase == Phase.RETIRED));
+    return result < 0 ? CompletableFuture.failedFuture(describeRefusal(result)) : outcome;
   }
 
   private long enqueueUnlessFenced(
@@ -163,7 +166,12 @@ public final class OwnedName implements NamedSender {
     } else {
       result = queue.enqueue(id, prefix, payload, future, ignoresOverload);
       if (result > 0) {
-        guard.recordSent(number);
+        try {
+          guard.recordSent(number);
+        } catch (Throwable thrown) {
+          queue.failure = thrown;
+          throw thrown;
+        }
       }
     }
     if (result < 0) {

@@ -48,15 +48,13 @@ public final class OwnedNames {
       return CompletableFuture.failedFuture(e);
     }
     CompletableFuture<SendResult> queued = queue.createFuture();
-    long result = enqueueOpening(name, queued);
-    if (result < 0) {
-      return CompletableFuture.failedFuture(name.describeRefusal(result));
-    }
-    return queued.thenApply(
+    CompletableFuture<NamedSender> outcome = queued.thenApply(
         _ -> {
           name.requireOutcome(name.wasOpened());
           return name;
         });
+    long result = enqueueOpening(name, queued);
+    return result < 0 ? CompletableFuture.failedFuture(name.describeRefusal(result)) : outcome;
   }
 
   /** {@code table} follows a durable slot that has changed an owner, or a gap. */
@@ -92,11 +90,16 @@ public final class OwnedNames {
       names.add(name);
     }
     long result = name.enqueueOpening(future);
+    try {
     synchronized (this) {
       name.failIfPassed(acceptedSequence);
       if (result < 0 || name.isFenced()) {
         names.remove(name);
       }
+    }
+    } catch (Throwable thrown) {
+      queue.failure = thrown;
+      throw thrown;
     }
     return result;
   }

@@ -71,13 +71,18 @@ public final class SendQueue implements SendPort {
   /** Its open message is the last run that was taken. */
   private @Nullable MessageRing openRing;
 
+  /**
+   * Set by a call that throws after it may have had an effect. With a full heap or stack, only an
+   * assignment is certain to succeed, so this has no setter.
+   */
+  volatile @Nullable Throwable failure;
+
   private CompletableFuture<String> deadlock = new CompletableFuture<>();
   private long unacceptedBytes;
   private long lastSequence;
   private long takenSequence;
   private long lastQueuedResultSequence;
   private long lastScheduledResultSequence;
-  private volatile @Nullable Throwable failure;
   private volatile long acceptedSequence;
   private volatile Runnable resultListener = () -> {};
   private @Nullable Runnable acceptanceListener;
@@ -192,7 +197,6 @@ public final class SendQueue implements SendPort {
         consumerIdle &= isTaken;
         latencies.recordSend(sequence, wasIdle);
       } catch (Throwable thrown) {
-        // With a full heap or stack, only an assignment is certain to succeed.
         failure = thrown;
         throw thrown;
       }
@@ -208,6 +212,19 @@ public final class SendQueue implements SendPort {
       }
     }
     return sequence;
+  }
+
+  /**
+   * Runs all steps of an application's call that have an effect. If {@code steps} throws, the
+   * member terminates, because the caller cannot know which of them have happened.
+   */
+  public void runOrFail(Runnable steps) {
+    try {
+      steps.run();
+    } catch (Throwable thrown) {
+      failure = thrown;
+      throw thrown;
+    }
   }
 
   /** Returns the code of {@code refusal}. */
@@ -243,13 +260,13 @@ public final class SendQueue implements SendPort {
   }
 
   /**
-   * Throws if a send has failed after it changed the queue, which then refuses sends and yields no
+   * Throws if a call has failed after it may have had an effect. The queue then refuses sends and yields no
    * run. The protocol thread calls it in each turn, and so terminates the member.
    */
   public void throwIfFailed() {
     Throwable cause = failure;
     if (cause != null) {
-      throw new IllegalStateException("a send failed after it had changed the send buffer", cause);
+      throw new IllegalStateException("a call failed after it may have queued its request", cause);
     }
   }
 
