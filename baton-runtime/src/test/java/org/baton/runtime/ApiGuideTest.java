@@ -1,6 +1,9 @@
 package org.baton.runtime;
 
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.runtime.LocalGroup.waitUntil;
 
 import java.io.DataInputStream;
@@ -8,6 +11,8 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +47,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the samples of docs/api.md. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ApiGuideTest {
+  private static final int ORDER_BYTES = Long.BYTES;
+
   static final class Total implements Application {
     final AtomicLong sum = new AtomicLong();
 
@@ -121,7 +128,12 @@ class ApiGuideTest {
       subscription.close();
       assertThat(resumePosition.get().index()).isEqualTo(2);
 
-      sendLog(member);
+      Path logPath = Files.write(directory.resolve("orders.log"), new byte[2 * ORDER_BYTES]);
+      try (FileChannel log = FileChannel.open(logPath, READ, WRITE)) {
+        assertThat(sendLog(member, log).getLast().get()).isEqualTo(new NamedSendResult.Accepted(2));
+        assertNumbersAreGuarded(member);
+        assertThatThrownBy(() -> sendLog(member, log)).hasMessageContaining("lacks orders");
+      }
 
       member.leave().get();
       assertThat(joinerTotal.sum).hasValue(42);
@@ -130,16 +142,29 @@ class ApiGuideTest {
   }
 
   /** The sample of docs/named-senders.md. */
-  private static void sendLog(Member member) throws Exception {
-    List<byte[]> log = List.of(new byte[8], new byte[8]);
+  private static List<CompletableFuture<NamedSendResult>> sendLog(Member member, FileChannel log) throws Exception {
     List<CompletableFuture<NamedSendResult>> results = new ArrayList<>();
 
     NamedSender sender = member.openSender("gateway-7").get();
-    for (long number = sender.getAcceptedNumber() + 1; number <= log.size(); number++) {
-      results.add(sender.send(number, log.get((int) number - 1)));
+    long orderCount = log.size() / ORDER_BYTES; // log is a FileChannel
+    log.force(false);
+    if (sender.getAcceptedNumber() > orderCount) {
+      throw new IllegalStateException("the log lacks orders that the group has accepted");
     }
+    for (long number = sender.getAcceptedNumber() + 1; number <= orderCount; number++) {
+      results.add(sender.send(number, readOrder(log, number)));
+    }
+    return results;
+  }
 
-    assertThat(results.getLast().get()).isEqualTo(new NamedSendResult.Accepted(2));
+  private static ByteBuffer readOrder(FileChannel log, long number) throws IOException {
+    ByteBuffer order = ByteBuffer.allocate(ORDER_BYTES);
+    assertThat(log.read(order, (number - 1) * ORDER_BYTES)).isEqualTo(ORDER_BYTES);
+    return order.flip();
+  }
+
+  private static void assertNumbersAreGuarded(Member member) throws Exception {
+    NamedSender sender = member.openSender("gateway-7").get();
     assertThat(sender.offer(5, ByteBuffer.allocate(8))).isEqualTo(5);
     assertThat(sender.offer(4, ByteBuffer.allocate(8))).isEqualTo(Refusal.OUT_OF_ORDER.code());
     assertThat(member.openSender("gateway-7").get().getAcceptedNumber()).isEqualTo(5);
