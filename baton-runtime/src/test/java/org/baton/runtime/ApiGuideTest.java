@@ -142,7 +142,8 @@ class ApiGuideTest {
   }
 
   /** The sample of docs/named-senders.md. */
-  private static List<CompletableFuture<NamedSendResult>> sendLog(Member member, FileChannel log) throws Exception {
+  private static List<CompletableFuture<NamedSendResult>> sendLog(Member member, FileChannel log)
+      throws Exception {
     List<CompletableFuture<NamedSendResult>> results = new ArrayList<>();
 
     NamedSender sender = member.openSender("gateway-7").get();

@@ -32,7 +32,8 @@ final class ArchiveHostsTest {
         createSettings(6).withHostCount(3),
         cluster ->
             assertThat(requestSetting(cluster, new Setting.HostDrain("host2", true)))
-                .contains("one of the other undrained hosts would have a majority of the 3 archives"));
+                .contains(
+                    "one of the other undrained hosts would have a majority of the 3 archives"));
   }
 
   @Test

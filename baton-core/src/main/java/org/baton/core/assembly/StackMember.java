@@ -267,7 +267,8 @@ public final class StackMember implements ManagedMember {
     Objects.requireNonNull(request, "request");
     CompletableFuture<SwapRecord> result =
         lifecycle.createFutureAfter(lifecycle.whenJoining(), "swap");
-    sendQueue.runOrFail(() -> driver.getSwapRequests().add(request, lifecycle.whenJoining(), result));
+    sendQueue.runOrFail(
+        () -> driver.getSwapRequests().add(request, lifecycle.whenJoining(), result));
     return result;
   }
 

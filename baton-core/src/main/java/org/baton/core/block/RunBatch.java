@@ -16,6 +16,7 @@ public final class RunBatch implements Run {
   private int byteCount;
   private @Nullable Peer writer;
   private boolean overdue;
+  private boolean isForTrial;
 
   public RunBatch(List<SealedRun> runs, long timestampMicros) {
     this.runs = runs;
@@ -32,7 +33,17 @@ public final class RunBatch implements Run {
     return new RunBatch(List.of(new SealedRun(node.id(), 0, 1, message)), timestampMicros);
   }
 
-  /** Returns a copy on the heap. To a module, it has the size of {@code weight} such batches. */
+  /** Like {@link #createProbe}, for the private lanes of a trial. */
+  public static RunBatch createTrialProbe(Peer node, long timestampMicros) {
+    RunBatch probe = createProbe(node, timestampMicros);
+    probe.isForTrial = true;
+    return probe;
+  }
+
+  /**
+   * Returns a copy on the heap, for a trial. To a module, it has the size of {@code weight} such
+   * batches.
+   */
   public RunBatch copyAsSample(long newTimestampMicros, int weight) {
     List<SealedRun> copies = new ArrayList<>();
     for (SealedRun run : runs) {
@@ -45,7 +56,13 @@ public final class RunBatch implements Run {
     }
     var sample = new RunBatch(copies, newTimestampMicros);
     sample.byteCount = Math.clamp((long) weight * sample.byteCount, 0, Integer.MAX_VALUE);
+    sample.isForTrial = true;
     return sample;
+  }
+
+  /** Tells whether only a trial's lanes may carry this batch. */
+  public boolean isForTrial() {
+    return isForTrial;
   }
 
   public List<SealedRun> getRuns() {

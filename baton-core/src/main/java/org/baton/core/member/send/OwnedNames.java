@@ -48,11 +48,12 @@ public final class OwnedNames {
       return CompletableFuture.failedFuture(e);
     }
     CompletableFuture<SendResult> queued = queue.createFuture();
-    CompletableFuture<NamedSender> outcome = queued.thenApply(
-        _ -> {
-          name.requireOutcome(name.wasOpened());
-          return name;
-        });
+    CompletableFuture<NamedSender> outcome =
+        queued.thenApply(
+            _ -> {
+              name.requireOutcome(name.wasOpened());
+              return name;
+            });
     long result = enqueueOpening(name, queued);
     return result < 0 ? CompletableFuture.failedFuture(name.describeRefusal(result)) : outcome;
   }
@@ -91,12 +92,12 @@ public final class OwnedNames {
     }
     long result = name.enqueueOpening(future);
     try {
-    synchronized (this) {
-      name.failIfPassed(acceptedSequence);
-      if (result < 0 || name.isFenced()) {
-        names.remove(name);
+      synchronized (this) {
+        name.failIfPassed(acceptedSequence);
+        if (result < 0 || name.isFenced()) {
+          names.remove(name);
+        }
       }
-    }
     } catch (Throwable thrown) {
       queue.failure = thrown;
       throw thrown;

@@ -260,8 +260,8 @@ public final class SendQueue implements SendPort {
   }
 
   /**
-   * Throws if a call has failed after it may have had an effect. The queue then refuses sends and yields no
-   * run. The protocol thread calls it in each turn, and so terminates the member.
+   * Throws if a call has failed after it may have had an effect. The queue then refuses sends and
+   * yields no run. The protocol thread calls it in each turn, and so terminates the member.
    */
   public void throwIfFailed() {
     Throwable cause = failure;

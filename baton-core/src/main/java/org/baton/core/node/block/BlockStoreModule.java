@@ -171,6 +171,14 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     if (!(run instanceof RunBatch batch)) {
       throw new ContractViolation("append was given a run that the stack did not create");
     }
+    if (batch.isForTrial() && isLive) {
+      // A violation would stop the live module, which a dry run must leave as it is.
+      return;
+    }
+    if (!batch.isForTrial() && !isLive) {
+      throw new ContractViolation(
+          "append was given a run of the live instance; instances must share no state, such as a static field");
+    }
     List<SealedRun> runs = batch.getRuns().stream().filter(it -> !it.isReleased()).toList();
     if (runs.isEmpty()) {
       return;

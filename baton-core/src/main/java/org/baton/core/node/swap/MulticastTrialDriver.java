@@ -89,9 +89,8 @@ final class MulticastTrialDriver implements TrialDriver, BlockObserver {
   }
 
   private void sendProbe() {
-    // The delivery filter drops sequence 0, even if a module passes a probe to a live instance.
     if (clock.getNanos() >= nextProbeNanos || findShortfall() != null) {
-      multicast.multicast(RunBatch.createProbe(roster.getSelf(), wallClock.getEpochMicros()));
+      multicast.multicast(RunBatch.createTrialProbe(roster.getSelf(), wallClock.getEpochMicros()));
     }
     timer.schedule(PROBE_INTERVAL_NANOS);
   }

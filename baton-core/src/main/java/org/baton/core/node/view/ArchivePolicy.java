@@ -65,8 +65,8 @@ final class ArchivePolicy {
   /**
    * Returns the ids of the members that should archive after {@code change}, in ascending order.
    * The choice is stable, and spreads over hosts and zones. A failed member without a replacement
-   * keeps its position, because a smaller set would deliver messages with fewer copies. A
-   * member is no replacement if its host would get a majority, unless delivery needs it.
+   * keeps its position, because a smaller set would deliver messages with fewer copies. A member is
+   * no replacement if its host would get a majority, unless delivery needs it.
    */
   List<Long> selectNominees(
       Command.ChangeView change, Durability durability, Membership membership) {
@@ -144,7 +144,8 @@ final class ArchivePolicy {
     Set<Peer> trusted = new HashSet<>(working);
     Set<String> blockingHosts = collectBlockingHosts(durability, membership);
     trusted.removeIf(it -> blockingHosts.contains(it.host()));
-    return ArchiveHosts.findSpreadSet(ranking, trusted, isAutomaticOnTwoHosts ? TWO_HOST_SIZE : size)
+    return ArchiveHosts.findSpreadSet(
+            ranking, trusted, isAutomaticOnTwoHosts ? TWO_HOST_SIZE : size)
         .orElseGet(() -> ArchiveHosts.selectFallbackSet(ranking, working, size))
         .stream()
         .map(Peer::id)

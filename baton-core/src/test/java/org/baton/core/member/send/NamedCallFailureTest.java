@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.baton.api.NameException;
 import org.baton.api.Refusal;
@@ -23,7 +24,8 @@ class NamedCallFailureTest {
   private Runnable onWakeUp =
       () -> allocatedBytesAtWakeUp = THREADS.getCurrentThreadAllocatedBytes();
   private final SendQueue queue =
-      new SendQueue(7, 1 << 20, () -> 0, Runnable::run, () -> ThreadRole.OTHER, () -> onWakeUp.run());
+      new SendQueue(
+          7, 1 << 20, () -> 0, Runnable::run, () -> ThreadRole.OTHER, () -> onWakeUp.run());
   private final OwnedNames names = queue.getNames();
 
   NamedCallFailureTest() {
@@ -84,7 +86,7 @@ class NamedCallFailureTest {
   }
 
   /** The wake-up is the last step of an enqueue. The first call also links and loads classes. */
-  private void assertAllocatesNothingAfterQueuing(Supplier<?> call) {
+  private void assertAllocatesNothingAfterQueuing(Supplier<Future<?>> call) {
     long leastBytes = Long.MAX_VALUE;
     for (int count = 0; count < 3; count++) {
       var _ = call.get();
