@@ -16,6 +16,14 @@ public interface Member extends AutoCloseable {
   Peer getSelf();
 
   /**
+   * Returns the id that tells this member's group from others of the same name. It is 0 before the
+   * admission, and in a memory-only group below feature level 3.
+   */
+  default long getGroupId() {
+    return 0;
+  }
+
+  /**
    * Completes with the first view that contains this member, after the application has restored its
    * snapshot. Fails if the group refuses the member or the member terminates first.
    */

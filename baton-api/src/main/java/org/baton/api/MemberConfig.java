@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  *     waits for them, because they may have left for good
  * @param allowsVolatileDataDirectory see {@link Builder#allowVolatileDataDirectory}
  * @param zone see {@link Builder#zone}; empty if the member names none
+ * @param previousMembership set by {@link #createRejoinConfig}; this member joins no other group
  */
 public record MemberConfig(
     String group,
@@ -67,7 +68,15 @@ public record MemberConfig(
     Duration batchInterval,
     List<String> learnedSeeds,
     boolean allowsVolatileDataDirectory,
-    String zone) {
+    String zone,
+    Optional<PreviousMembership> previousMembership) {
+  /**
+   * The last incarnation that was admitted.
+   *
+   * @param groupId see {@link Member#getGroupId}; if it is 0, the group must list {@code memberId}
+   */
+  public record PreviousMembership(long groupId, long memberId) {}
+
   /** One archive member per host, but at least 3 and at most 7. Zones can lower that number. */
   public static final int AUTOMATIC_ARCHIVE_MEMBERS = 0;
 
@@ -129,8 +138,8 @@ public record MemberConfig(
 
   /**
    * Returns the settings for the next incarnation of {@code previous}, which ran with these. They
-   * keep the port that was selected for port 0. The last view precedes the seeds, because a founder
-   * may have none, and the configured ones may have left.
+   * keep the group, and the port that was selected for port 0. The last view precedes the seeds,
+   * because a founder may have none, and the configured ones may have left.
    */
   public MemberConfig createRejoinConfig(Member previous) {
     String address = previous.getSelf().address();
@@ -164,7 +173,17 @@ public record MemberConfig(
             .filter(seed -> !seeds.contains(seed) || learnedSeeds.contains(seed))
             .toList(),
         allowsVolatileDataDirectory,
-        zone);
+        zone,
+        findMembership(previous).or(() -> previousMembership));
+  }
+
+  private Optional<PreviousMembership> findMembership(Member member) {
+    boolean wasAdmitted =
+        member.getGroupId() != 0
+            || (dataDirectory.isEmpty() && !member.getStatus().view().members().isEmpty());
+    return wasAdmitted
+        ? Optional.of(new PreviousMembership(member.getGroupId(), member.getSelf().id()))
+        : Optional.empty();
   }
 
   static void requireAddress(String setting, String address) {
@@ -398,7 +417,8 @@ public record MemberConfig(
           batchInterval,
           List.of(),
           allowsVolatileDataDirectory,
-          zone);
+          zone,
+          Optional.empty());
     }
   }
 }

@@ -34,16 +34,16 @@ final class NextRelease {
           // A swap has another effect on the replicated and stored state.
           new SourcePatch(
               "state/Features",
-              "List<LevelChange> changes) {",
-              "List<LevelChange> changes, "
+              "long groupId) {",
+              "long groupId, "
                   + SINCE
                   + " long swapIndex) { public Features(int level, List<ReleaseMembers> releases,"
-                  + " List<LevelChange> changes) { this(level, releases, changes, 0); }"),
+                  + " List<LevelChange> changes, long groupId) { this(level, releases, changes, groupId, 0); }"),
           new SourcePatch(
               "state/Transition",
               "editor.startSwap(start.proposal());",
               "{ editor.startSwap(start.proposal()); features = new Features(features.level(),"
-                  + " features.releases(), features.changes(), orderedIndex); }"));
+                  + " features.releases(), features.changes(), features.groupId(), orderedIndex); }"));
 
   private NextRelease() {}
 

@@ -59,6 +59,7 @@ final class DirectMemoryLimit {
         config.batchInterval(),
         config.learnedSeeds(),
         config.allowsVolatileDataDirectory(),
-        config.zone());
+        config.zone(),
+        config.previousMembership());
   }
 }

@@ -170,6 +170,11 @@ final class RuntimeMember implements ManagedMember {
   }
 
   @Override
+  public long getGroupId() {
+    return member.getGroupId();
+  }
+
+  @Override
   public CompletableFuture<View> whenJoined() {
     return member.whenJoined();
   }

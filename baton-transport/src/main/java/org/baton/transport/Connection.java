@@ -10,9 +10,11 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.baton.api.Peer;
+import org.baton.core.platform.GroupTag;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
 import org.baton.core.text.PlainTextLogger;
@@ -42,6 +44,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final List<Link> links = new ArrayList<>(1);
 
   private @Nullable FrameEncoder encoder;
+  private GroupTag sentTag = GroupTag.NONE;
+  private GroupTag receivedTag = GroupTag.NONE;
   private long idleSinceNanos = establishedAtNanos;
   private long bytesUntilKeyLimit = Long.MAX_VALUE;
   private boolean used = true;
@@ -93,11 +97,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
     links.forEach(Link::scheduleFlush);
   }
 
-  void writeFrames(FrameQueue queue) {
+  void writeFrames(GroupTag tag, FrameQueue queue) {
     if (!queue.isEmpty()) {
       used = true;
       silence.recordDataWritten();
-      writeStream(output -> bytesUntilKeyLimit -= queue.drainTo(output, channel));
+      writeStream(
+          output -> {
+            if (!tag.equals(sentTag)) {
+              output.writeFrame(GroupTagFrame.encodeTag(tag), ByteBuffer.allocate(0));
+              sentTag = tag;
+            }
+            bytesUntilKeyLimit -= queue.drainTo(output, channel);
+          });
     }
   }
 
@@ -216,9 +227,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ByteBuf frame = (ByteBuf) message;
     used = true;
     hasReadData = true;
+    if (GroupTagFrame.isTagFrame(frame)) {
+      receivedTag = GroupTagFrame.decodeTag(frame);
+      frame.release();
+      return;
+    }
     counters.add(Counter.FRAMES_RECEIVED, 1);
     counters.add(Counter.BYTES_RECEIVED, FrameDecoder.PREFIX_BYTES + frame.readableBytes());
-    events.addFrame(this, frame);
+    events.addFrame(this, receivedTag, frame);
   }
 
   @Override

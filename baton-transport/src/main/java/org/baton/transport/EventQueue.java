@@ -3,6 +3,7 @@ package org.baton.transport;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import org.baton.core.platform.GroupTag;
 import org.baton.core.platform.Network.Priority;
 import org.baton.core.platform.Network.Receiver;
 import org.baton.core.text.PlainTextLogger;
@@ -22,16 +23,16 @@ final class EventQueue {
   private final IoLoop loop;
   private final Counters counters;
 
-  private record Frame(Connection connection, ByteBuf content) {}
+  private record Frame(Connection connection, GroupTag tag, ByteBuf content) {}
 
   EventQueue(IoLoop loop, Counters counters) {
     this.loop = loop;
     this.counters = counters;
   }
 
-  void addFrame(Connection connection, ByteBuf content) {
+  void addFrame(Connection connection, GroupTag tag, ByteBuf content) {
     (connection.priority == Priority.CONTROL ? controlFrames : bulkFrames)
-        .add(new Frame(connection, content));
+        .add(new Frame(connection, tag, content));
   }
 
   void addNotification(Consumer<Receiver> notification) {
@@ -58,7 +59,7 @@ final class EventQueue {
     Connection connection = frame.connection();
     try {
       if (!connection.isAborted()) {
-        receiver.onFrame(connection.remote, frame.content());
+        receiver.onFrame(connection.remote, frame.tag(), frame.content());
       }
     } catch (RuntimeException e) {
       LOGGER.warn("Closing the connection to {}: its frame was rejected", connection.remote, e);

@@ -86,7 +86,7 @@ final class Link implements Connector.Listener {
   void flush() {
     flushScheduled = false;
     if (connection != null) {
-      connection.writeFrames(queue);
+      connection.writeFrames(table.getGroupTag(), queue);
     }
     if (connection != null || needsConnection()) {
       requestConnection();

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.baton.api.Peer;
+import org.baton.core.platform.GroupTag;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
 import org.baton.core.platform.Network.Receiver;
@@ -41,6 +42,7 @@ final class LinkTable {
   private final PriorityClass bulk;
   private final Set<Connection> connections = new HashSet<>();
   private final Set<Link> timedOutLinks = new LinkedHashSet<>();
+  private GroupTag groupTag = GroupTag.NONE;
   private boolean areProbesScheduled;
   private List<Peer> standbyPeers = List.of();
   private final ArrayDeque<Link> uncheckedStandbyLinks = new ArrayDeque<>();
@@ -97,6 +99,14 @@ final class LinkTable {
     connector = new Connector(loop, setup, CONNECT_TIMEOUT);
     control = new PriorityClass(setup.settings.controlLimits());
     bulk = new PriorityClass(setup.settings.bulkLimits());
+  }
+
+  GroupTag getGroupTag() {
+    return groupTag;
+  }
+
+  void setGroupTag(GroupTag tag) {
+    groupTag = tag;
   }
 
   /** Creates the link if necessary. */

@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.core.member.transfer.JarLibrary;
+import org.baton.core.platform.GroupTag;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
 import org.baton.core.platform.Network.Receiver;
@@ -245,6 +246,11 @@ public final class TcpNetwork implements Network, AutoCloseable {
     if (!loop.isShutdown()) {
       links.getLink(destination, priority).send(header, body);
     }
+  }
+
+  @Override
+  public void setGroupTag(GroupTag tag) {
+    getLinks().setGroupTag(tag);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.baton.api.Credentials;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
+import org.baton.core.platform.GroupTag;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
 
@@ -109,7 +110,7 @@ final class RelayBenchmark implements Network.Receiver {
   }
 
   @Override
-  public void onFrame(Peer source, ByteBuf frame) {
+  public void onFrame(Peer source, GroupTag tag, ByteBuf frame) {
     long number = frame.readLong();
     if (children.contains(source)) {
       childAcknowledgements[children.indexOf(source)] = number;

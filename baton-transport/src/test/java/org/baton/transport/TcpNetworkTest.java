@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import org.baton.core.platform.GroupTag;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -65,6 +66,26 @@ class TcpNetworkTest {
     }
     first = cluster.addNode();
     second = cluster.addNode();
+  }
+
+  @Test
+  void framesArriveWithTheGroupTagOfTheirSenderOnEveryConnection() {
+    var joinerTag = new GroupTag(7, 0);
+    var memberTag = new GroupTag(7, 9);
+    cluster.exchangeFrame(first, second);
+    first.network.setGroupTag(joinerTag);
+    cluster.exchangeFrame(first, second);
+    first.network.setGroupTag(memberTag);
+    cluster.exchangeFrame(first, second);
+    cluster.exchangeFrame(second, first);
+    first.network.disconnect(second.peer);
+    first.sendBulk(second.peer, NO_HEADER, new byte[1]);
+    first.sendText(second.peer, "after the reconnection");
+    cluster.pollUntil(() -> second.frames.size() == 5);
+
+    assertThat(second.tags)
+        .containsExactly(GroupTag.NONE, joinerTag, memberTag, memberTag, memberTag);
+    assertThat(first.tags).containsExactly(GroupTag.NONE);
   }
 
   @Test

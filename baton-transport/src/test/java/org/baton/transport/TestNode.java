@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
+import org.baton.core.platform.GroupTag;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
 
@@ -18,6 +19,7 @@ final class TestNode implements Network.Receiver {
   final TcpNetwork network;
   final Peer peer;
   final List<Frame> frames = new ArrayList<>();
+  final List<GroupTag> tags = new ArrayList<>();
   final List<Peer> downPeers = new ArrayList<>();
   final List<Peer> lossyPeers = new ArrayList<>();
   final List<String> refusals = new ArrayList<>();
@@ -57,8 +59,9 @@ final class TestNode implements Network.Receiver {
   }
 
   @Override
-  public void onFrame(Peer source, ByteBuf frame) {
+  public void onFrame(Peer source, GroupTag tag, ByteBuf frame) {
     frameHook.accept(frame);
+    tags.add(tag);
     frames.add(new Frame(source, ByteBufUtil.getBytes(frame)));
   }
 

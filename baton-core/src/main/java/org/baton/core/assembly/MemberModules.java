@@ -30,6 +30,7 @@ import org.baton.core.stack.HandlerGuard;
 import org.baton.core.stack.ModuleBindings;
 import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.system.FixedModule;
+import org.baton.core.system.GroupFilter;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.ProtocolStack;
 
@@ -50,6 +51,7 @@ record MemberModules(
 
   static MemberModules install(
       LocalMember local,
+      GroupFilter filter,
       DeliveryQueue deliveryQueue,
       DurableOutput output,
       StatusPublisher status,
@@ -63,9 +65,11 @@ record MemberModules(
         stack.install(
             FixedModule.OWN_NODE,
             context ->
-                new OwnNodeModule(context, local, stack.getServices(), output, port, lifecycle));
+                new OwnNodeModule(
+                    context, local, filter, stack.getServices(), output, port, lifecycle));
     Admission admission =
-        stack.install(FixedModule.ADMISSION, context -> new Admission(context, local, terminator));
+        stack.install(
+            FixedModule.ADMISSION, context -> new Admission(context, local, filter, terminator));
     JoinClient joinClient = admission.getJoinClient();
     stack.install(
         FixedModule.STATUS_PUBLISHER,

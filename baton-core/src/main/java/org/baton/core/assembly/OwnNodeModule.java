@@ -13,12 +13,14 @@ import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.stack.ServiceStack;
 import org.baton.core.state.ArchivePosition;
+import org.baton.core.system.GroupFilter;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 
 /** Connects the modules of the member side to the member's node. */
 final class OwnNodeModule implements ProtocolModule, OwnNode {
+  private final GroupFilter filter;
   private final StreamConsumer consumer;
   private final Delegation delegation;
   private final Attachment attachment;
@@ -26,11 +28,13 @@ final class OwnNodeModule implements ProtocolModule, OwnNode {
   OwnNodeModule(
       ModuleContext context,
       LocalMember local,
+      GroupFilter filter,
       ServiceStack services,
       DurableOutput output,
       MemberPort port,
       Lifecycle lifecycle) {
     OwnNode.Events events = context.getNotifier(OwnNode.SERVICE);
+    this.filter = filter;
     this.consumer =
         new StreamConsumer(
             local,
@@ -66,6 +70,7 @@ final class OwnNodeModule implements ProtocolModule, OwnNode {
 
   @Override
   public void enter(EpochStart start) {
+    filter.enterGroup(start.state().createGroupTag());
     attachment.enter(start);
   }
 

@@ -18,11 +18,13 @@ import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.lifecycle.PendingCalls;
 import org.baton.core.member.send.SendQueue;
+import org.baton.core.platform.GroupTag;
 import org.baton.core.platform.Network;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.MemberReport;
 import org.baton.core.service.NodeRequest;
 import org.baton.core.state.Removal;
+import org.baton.core.system.GroupFilter;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.ProtocolStack;
 import org.baton.core.system.TransportModule;
@@ -38,6 +40,7 @@ final class StackDriver implements Network.Receiver {
   private final Lifecycle lifecycle;
   private final StatusPublisher status = new StatusPublisher();
   private final DurableOutput output;
+  private final GroupFilter filter;
   private final MemberModules modules;
   private final ProtocolStack stack;
   private final StreamConsumer consumer;
@@ -69,7 +72,9 @@ final class StackDriver implements Network.Receiver {
             new HistoryFeed(local));
     var port =
         new MemberPort(this::createReport, sendQueue, deliveryQueue, () -> getModules().library());
-    this.modules = MemberModules.install(local, deliveryQueue, output, status, port, lifecycle);
+    this.filter = new GroupFilter(local);
+    this.modules =
+        MemberModules.install(local, filter, deliveryQueue, output, status, port, lifecycle);
     this.stack = modules.stack();
     this.consumer = modules.node().getConsumer();
     this.delegation = modules.node().getDelegation();
@@ -137,13 +142,18 @@ final class StackDriver implements Network.Receiver {
   }
 
   @Override
-  public void onFrame(Peer source, ByteBuf frame) {
+  public void onFrame(Peer source, GroupTag tag, ByteBuf frame) {
     lifecycle.runGuarded(
         () -> {
-          if (stack.getServices().hasModule(TransportModule.peekModuleId(frame))) {
-            stack.onFrame(source, frame);
-          } else {
+          boolean isForNodeSide =
+              !stack.getServices().hasModule(TransportModule.peekModuleId(frame));
+          if (!filter.acceptFrame(source, tag, frame, isForNodeSide)) {
+            return;
+          }
+          if (isForNodeSide) {
             attachment.onFrame(source, frame);
+          } else {
+            stack.onFrame(source, frame);
           }
         });
   }

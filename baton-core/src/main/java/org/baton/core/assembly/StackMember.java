@@ -197,6 +197,16 @@ public final class StackMember implements ManagedMember {
   }
 
   @Override
+  public long getGroupId() {
+    return driver
+        .getStatusPublisher()
+        .findExecutedState()
+        .filter(state -> !state.isProvisional())
+        .map(GroupState::getGroupId)
+        .orElse(0L);
+  }
+
+  @Override
   public CompletableFuture<View> whenJoined() {
     return lifecycle.whenJoined();
   }

@@ -31,6 +31,9 @@ public interface Network {
    */
   void send(Peer destination, Priority priority, byte[] header, @Nullable ByteBuf body);
 
+  /** Sets the tag with which the queued and all later frames arrive. */
+  default void setGroupTag(GroupTag tag) {}
+
   /** Writes the queued frames now, and not when the protocol thread next waits. */
   default void flush() {}
 
@@ -59,7 +62,7 @@ public interface Network {
   /** Receives the network's events. */
   interface Receiver {
     /** {@code frame} is contiguous, and valid during the call unless the receiver retains it. */
-    void onFrame(Peer source, ByteBuf frame);
+    void onFrame(Peer source, GroupTag tag, ByteBuf frame);
 
     /** The peer's address refused a connection, or another incarnation answered there. */
     void onPeerDown(Peer peer);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.platform.Release;
+import org.baton.spi.codec.Since;
 
 /**
  * The group's feature level, and the releases that limit it. Both change only between epochs, so
@@ -15,10 +16,14 @@ import org.baton.core.platform.Release;
  *
  * @param releases the members by release, learners included
  * @param changes oldest first
+ * @param groupId see {@link GroupState#getGroupId}
  */
-public record Features(int level, List<ReleaseMembers> releases, List<LevelChange> changes) {
+public record Features(
+    int level, List<ReleaseMembers> releases, List<LevelChange> changes, @Since(3) long groupId) {
+  private static final int GROUP_ID_LEVEL = 3;
+
   /** What the stored data of release 0.3.0 and earlier means. */
-  public static final Features UNRECORDED = new Features(0, List.of(), List.of());
+  public static final Features UNRECORDED = new Features(0, List.of(), List.of(), 0);
 
   public record ReleaseMembers(Release release, List<Long> memberIds) {}
 
@@ -27,15 +32,17 @@ public record Features(int level, List<ReleaseMembers> releases, List<LevelChang
 
   public Features {
     level = Math.max(level, Release.FIRST_LEVEL);
+    groupId = level < GROUP_ID_LEVEL ? 0 : groupId;
   }
 
   static Features found(Peer founder, Release release) {
-    return new Features(release.maxLevel(), List.of(), List.of()).startGeneration(founder, release);
+    return new Features(release.maxLevel(), List.of(), List.of(), founder.id())
+        .startGeneration(founder, release);
   }
 
   Features startGeneration(Peer founder, Release release) {
     return new Features(
-        level, List.of(new ReleaseMembers(release, List.of(founder.id()))), changes);
+        level, List.of(new ReleaseMembers(release, List.of(founder.id()))), changes, groupId);
   }
 
   /** Returns {@code change} without the joiners that do not support the level. */
@@ -62,11 +69,14 @@ public record Features(int level, List<ReleaseMembers> releases, List<LevelChang
     List<ReleaseMembers> updated = new ArrayList<>();
     idsByRelease.forEach(
         (release, ids) -> updated.add(new ReleaseMembers(release, List.copyOf(ids))));
-    return new Features(level, List.copyOf(updated), changes);
+    return new Features(level, List.copyOf(updated), changes, groupId);
   }
 
-  Features raiseLevel(LevelChange change) {
+  Features raiseLevel(LevelChange change, long newGroupId) {
     return new Features(
-        change.level(), releases, Stream.concat(changes.stream(), Stream.of(change)).toList());
+        change.level(),
+        releases,
+        Stream.concat(changes.stream(), Stream.of(change)).toList(),
+        newGroupId);
   }
 }

@@ -6,6 +6,7 @@ import java.util.Set;
 import org.baton.api.Departure;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.platform.GroupTag;
 import org.baton.core.platform.Release;
 import org.baton.spi.Roster;
 
@@ -94,6 +95,19 @@ public record GroupState(
 
   List<Peer> getArchiveMembers() {
     return durability.map(Durability::getArchiveMembers).orElse(List.of());
+  }
+
+  /**
+   * Returns the id of the founder. A memory-only group has no id below level 3, and takes that of a
+   * voter when it reaches that level.
+   */
+  public long getGroupId() {
+    return durability.map(it -> it.record().groupId()).orElse(features.groupId());
+  }
+
+  public GroupTag createGroupTag() {
+    return new GroupTag(
+        getGroupId(), durability.map(it -> it.identifyGeneration().founderId()).orElse(0L));
   }
 
   public long getEpoch() {

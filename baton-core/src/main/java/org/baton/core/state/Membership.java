@@ -62,6 +62,11 @@ public record Membership(
     return voters.contains(member) || learners.contains(member);
   }
 
+  /** Tells whether {@code memberId} is a member, or has a departure that is retained. */
+  public boolean listsMemberOrDeparture(long memberId) {
+    return findMember(memberId).isPresent() || findDeparture(memberId).isPresent();
+  }
+
   public Optional<Peer> findMember(long memberId) {
     return findPeer(voters, memberId).or(() -> findPeer(learners, memberId));
   }

@@ -66,8 +66,13 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
                   .findLevelRefusal(level)
                   .isEmpty()) {
             membership = views.changeView(membership, membership.startNextEpoch());
+            long groupId =
+                current.getGroupId() != 0
+                    ? current.getGroupId()
+                    : membership.voters().getFirst().id();
             features =
-                features.raiseLevel(new Features.LevelChange(level, orderedIndex, requester));
+                features.raiseLevel(
+                    new Features.LevelChange(level, orderedIndex, requester), groupId);
           }
         }
         case Command.ChangeSetting(long revision, Setting setting, String requester) -> {

@@ -37,6 +37,7 @@ public final class ChannelIds {
   public static final int MODULE_COMPARISON = 51;
 
   public static final int STATE_HASHES = 60;
+  public static final int GROUP_TAGS = 70;
 
   private ChannelIds() {}
 }

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class TransportModule implements ProtocolModule, Transport {
-  private static final int ENVELOPE_BYTES = 14;
-  private static final int NOT_BULK = -1;
+  public static final int ENVELOPE_BYTES = 14;
+  public static final int NOT_BULK = -1;
   private static final long NEVER_HEARD = Long.MIN_VALUE / 2;
   private static final long LAST_HEARD_EXPIRY_NANOS = SECONDS.toNanos(120);
 
@@ -119,6 +119,11 @@ public final class TransportModule implements ProtocolModule, Transport {
   /** Returns the id of the module to which {@code frame} is addressed, or 0 if it is too short. */
   public static long peekModuleId(ByteBuf frame) {
     return frame.readableBytes() < ENVELOPE_BYTES ? 0 : frame.getLong(frame.readerIndex());
+  }
+
+  /** Returns the id of the channel of {@code frame}, whose {@link #peekModuleId} is not 0. */
+  public static int peekChannelId(ByteBuf frame) {
+    return -frame.getShort(frame.readerIndex() + Long.BYTES);
   }
 
   /** Queues a received frame for its listener. Called between handlers. */

@@ -65,6 +65,7 @@ public final class Cluster {
   private final Totals totals = new Totals();
   private BiConsumer<Milestone, SimulatedMember> observer = (_, _) -> {};
   private Optional<Duration> tickInterval = Optional.empty();
+  private Optional<SecondGroup> secondGroup = Optional.empty();
   private boolean evictionForbidden;
   private boolean areUnexplainedEvictionsForbidden;
   private int pendingRejoinCount;
@@ -113,6 +114,12 @@ public final class Cluster {
 
   public DirectoryFaults getDirectories() {
     return new DirectoryFaults(this);
+  }
+
+  /** From now on, a member that starts again has the configuration of a rejoin. */
+  public SecondGroup createSecondGroup() {
+    secondGroup = Optional.of(new SecondGroup(this));
+    return secondGroup.get();
   }
 
   public Totals getTotals() {
@@ -370,7 +377,7 @@ public final class Cluster {
   }
 
   SimulatedMember startMember(int nodeIndex, List<String> seeds, StartMode mode) {
-    MemberConfig config = settings.createConfig(nodeIndex, seeds);
+    MemberConfig config = createConfig(nodeIndex, seeds);
     long id = random.getGenerator().nextLong() | 1;
 
     // Two releases share no memory.
@@ -387,6 +394,25 @@ public final class Cluster {
       members.set(nodeIndex, member);
     }
     return member;
+  }
+
+  /** A member that is new to the group must not find the second group at a seed. */
+  private MemberConfig createConfig(int nodeIndex, List<String> seeds) {
+    MemberConfig config = settings.createConfig(nodeIndex, seeds);
+    SecondGroup second = secondGroup.orElse(null);
+    if (second == null) {
+      return config;
+    }
+    second.vacateAddress(nodeIndex);
+    Optional<MemberConfig> rejoinConfig =
+        nodeIndex < members.size()
+                && findDisk(nodeIndex).filter(it -> it.getFiles().listFiles().isEmpty()).isEmpty()
+            ? members.get(nodeIndex).findRejoinConfig(config)
+            : Optional.empty();
+    if (rejoinConfig.isEmpty()) {
+      second.listSharedIndexes().forEach(second::vacateAddress);
+    }
+    return rejoinConfig.orElse(config);
   }
 
   /**

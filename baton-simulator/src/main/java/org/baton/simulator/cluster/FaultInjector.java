@@ -121,7 +121,11 @@ public final class FaultInjector {
 
   /** Starts a member at a new address, whose seeds are the addresses of {@code seeds}. */
   public SimulatedMember joinThrough(List<SimulatedMember> seeds) {
-    return cluster.startMember(recordJoin(), listAddresses(seeds), false);
+    return joinThroughAddresses(listAddresses(seeds));
+  }
+
+  public SimulatedMember joinThroughAddresses(List<String> seeds) {
+    return cluster.startMember(recordJoin(), seeds, false);
   }
 
   /** Starts a member at a new address. */

@@ -110,6 +110,12 @@ public final class SimulatedMember {
     return statusAtCrash != null ? statusAtCrash : member.getStatus();
   }
 
+  /** Returns {@code config} for this member's successor, unless this member was never admitted. */
+  Optional<MemberConfig> findRejoinConfig(MemberConfig config) {
+    return Optional.of(config.createRejoinConfig(member))
+        .filter(it -> it.previousMembership().isPresent());
+  }
+
   public History readHistory() {
     return sink.readHistory();
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -26,6 +27,7 @@ import org.baton.core.assembly.StackMember;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.platform.Disk;
+import org.baton.core.platform.GroupTag;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
@@ -95,6 +97,8 @@ public final class SimulatedProcess implements Platform, Network {
   private @Nullable Runnable interruption;
   private long remainingStepCount;
   private List<Peer> standbyPeers = List.of();
+  private GroupTag groupTag = GroupTag.NONE;
+  private Consumer<Frame> frameObserver = _ -> {};
   private int pauseCount;
   private boolean isTemporaryDirectoryFull;
   private long maxHeapBytes = 1L << 30;
@@ -297,7 +301,7 @@ public final class SimulatedProcess implements Platform, Network {
     return !crashed && !shutDown;
   }
 
-  void receive(Frame frame) {
+  public void receive(Frame frame) {
     if (inboxBytes < MAX_INBOX_BYTES || frame.priority() == Priority.CONTROL) {
       inboxBytes += frame.getByteCount();
       costs.onFrameArrived(frame);
@@ -350,8 +354,17 @@ public final class SimulatedProcess implements Platform, Network {
                 .heapBuffer(byteCount, byteCount)
                 .writeBytes(frame.header())
                 .writeBytes(frame.body());
-    requireNonNull(member).getReceiver().onFrame(frame.source().getSelf(), buffer);
+    requireNonNull(member)
+        .getReceiver()
+        .onFrame(frame.source().getSelf(), getTagOf(frame.source()), buffer);
     buffer.release();
+  }
+
+  /** A release before level 3 neither sends nor reads tags. */
+  private GroupTag getTagOf(SimulatedProcess source) {
+    return Math.min(release.maxLevel(), source.release.maxLevel()) < 3
+        ? GroupTag.NONE
+        : source.groupTag;
   }
 
   private void handleNetworkEvent(Runnable event) {
@@ -695,6 +708,7 @@ public final class SimulatedProcess implements Platform, Network {
 
   private void transmit(Frame frame) {
     if (isListening()) {
+      frameObserver.accept(frame);
       costs.transmitFrame(frame, world.getNetwork()::send);
     }
   }
@@ -709,6 +723,20 @@ public final class SimulatedProcess implements Platform, Network {
   @Override
   public void discardBulkFrames(Peer peer, long maxAgeNanos) {
     costs.discardBulkFrames(peer, maxAgeNanos);
+  }
+
+  /** {@code observer} gets each frame that this process sends. */
+  public void setFrameObserver(Consumer<Frame> observer) {
+    frameObserver = observer;
+  }
+
+  public GroupTag getGroupTag() {
+    return groupTag;
+  }
+
+  @Override
+  public void setGroupTag(GroupTag tag) {
+    groupTag = tag;
   }
 
   @Override

@@ -80,17 +80,29 @@ public final class RandomRun {
               }
               AnswerPoller poller = new AnswerPoller(cluster);
               poller.start();
-              Runnable schedule =
-                  () -> runSchedule(cluster, settings, new SwapSchedule(cluster, settings));
-              if (settings.profile() == Profile.MILD) {
-                schedule.run();
-              } else if (settings.cluster().archive().isPresent()) {
-                new ArchiveRun(cluster, settings).run(schedule, poller);
+              if (hasSecondGroup(seed) && settings.cluster().memberCount() >= 3) {
+                new SecondGroupSchedule(cluster).run(() -> runFaults(cluster, settings, poller));
               } else {
-                schedule.run();
-                PersistentFaultCheck.demandProgress(cluster);
+                runFaults(cluster, settings, poller);
               }
             });
+  }
+
+  private static void runFaults(Cluster cluster, RunSettings settings, AnswerPoller poller) {
+    Runnable schedule = () -> runSchedule(cluster, settings, new SwapSchedule(cluster, settings));
+    if (settings.profile() == Profile.MILD) {
+      schedule.run();
+    } else if (settings.cluster().archive().isPresent()) {
+      new ArchiveRun(cluster, settings).run(schedule, poller);
+    } else {
+      schedule.run();
+      PersistentFaultCheck.demandProgress(cluster);
+    }
+  }
+
+  /** Tells whether {@code seed} has a second group of the same name, as one in seven does. */
+  private static boolean hasSecondGroup(long seed) {
+    return seed % 7 == 3;
   }
 
   /** Tells whether {@code seed} has named senders, as one in five does. */

@@ -22,6 +22,7 @@ import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
 import org.baton.core.system.BulkChannel;
 import org.baton.core.system.ChannelIds;
+import org.baton.core.system.GroupFilter;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
@@ -44,6 +45,7 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
 
   private final Peer self;
   private final boolean hasState;
+  private final GroupFilter filter;
   private final OwnNode node;
   private final Channel<AdmissionMessage> channel;
   private final BulkChannel<Welcome> welcomeChannel;
@@ -55,9 +57,14 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
 
   private byte @Nullable [] encodedEpochStart;
 
-  public Admission(ModuleContext context, LocalMember local, Consumer<Termination> terminator) {
+  public Admission(
+      ModuleContext context,
+      LocalMember local,
+      GroupFilter filter,
+      Consumer<Termination> terminator) {
     this.self = local.self();
     this.hasState = local.hasState();
+    this.filter = filter;
     this.node = context.require(OwnNode.SERVICE);
     this.joiners = new PendingJoiners(context.require(Clock.SERVICE));
     this.channel =
@@ -65,7 +72,7 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
     this.welcomeChannel =
         new BulkChannel<>(
             context, ChannelIds.WELCOME, Welcome.class, (_, header, body) -> enter(header, body));
-    this.joinClient = new JoinClient(context, local, channel, terminator);
+    this.joinClient = new JoinClient(context, local, filter, channel, terminator);
     context.subscribe(OwnNode.SERVICE, this);
     context.subscribe(Transport.SERVICE, joinClient::onPeerDown);
   }
@@ -90,6 +97,7 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
   @Override
   public void onState(GroupState next, Roster roster) {
     state = next;
+    filter.enterGroup(next.createGroupTag());
   }
 
   @Override
@@ -98,6 +106,9 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
   }
 
   private void onMessage(Peer source, AdmissionMessage message) {
+    if (filter.isInOtherGroup(source) && !crossesGroups(message)) {
+      return;
+    }
     if (state == null || !isAdmitting) {
       joinClient.onMessage(source, message);
       return;
@@ -111,11 +122,27 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
     }
   }
 
-  private Optional<Long> findGroupId() {
-    return requireNonNull(epochStart)
-        .state()
-        .durability()
-        .map(durability -> durability.record().groupId());
+  /** These only tell either side that it has reached another group. */
+  private boolean crossesGroups(AdmissionMessage message) {
+    return switch (message) {
+      case AdmissionMessage.Apply _ -> state != null && isAdmitting;
+      case AdmissionMessage.OtherGroup _,
+          AdmissionMessage.CheckAddress _,
+          AdmissionMessage.AddressInUse _ ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** A member that has yet to execute the change to level 3 knows the group's id as a member's. */
+  private static boolean namesOtherGroup(AdmissionMessage.Apply apply, GroupState group) {
+    if (apply.groupId().isPresent() && group.getGroupId() != 0) {
+      return apply.groupId().get() != group.getGroupId();
+    }
+    long memberId = apply.groupId().orElse(apply.previousMemberId());
+    return memberId != 0
+        && !group.membership().listsMemberOrDeparture(memberId)
+        && (apply.groupId().isPresent() || group.membership().listsAllDepartures());
   }
 
   private void answerJoiner(Peer joiner, AdmissionMessage.Apply apply, Membership current) {
@@ -128,7 +155,7 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
                 .findConflict(group.getLevel())
                 .or(() -> apply.settings().findConflict(group))
             : Optional.of(LocalMember.describeStateMismatch(hasState));
-    if (apply.groupId().isPresent() && !apply.groupId().equals(findGroupId())) {
+    if (filter.isInOtherGroup(joiner) || namesOtherGroup(apply, group)) {
       channel.send(joiner, new AdmissionMessage.OtherGroup(apply.address()));
     } else if (conflict.isPresent()) {
       String reason = "refused by " + apply.address() + ": " + conflict.get();

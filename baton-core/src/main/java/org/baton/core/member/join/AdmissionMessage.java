@@ -6,20 +6,27 @@ import org.baton.api.Peer;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.platform.Release;
 import org.baton.core.service.NodeChoice;
+import org.baton.spi.codec.Since;
 
 /**
  * The requests of joiners and founders, and the answers that do not admit them. An {@code address}
  * is the one to which the request was sent.
  */
 sealed interface AdmissionMessage {
-  /** {@code groupId} is the group of the sender's data directory. */
+  /**
+   * Asks for admission.
+   *
+   * @param groupId see {@link GroupSelection}
+   * @param previousMemberId the sender's last incarnation in its group, or 0
+   */
   record Apply(
       String address,
       boolean hasState,
       Optional<Long> groupId,
       NodeChoice choice,
       FoundingSettings settings,
-      Release release)
+      Release release,
+      @Since(3) long previousMemberId)
       implements AdmissionMessage {}
 
   /**

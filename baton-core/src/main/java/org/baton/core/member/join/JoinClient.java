@@ -10,15 +10,17 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.baton.api.MemberConfig.PreviousMembership;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.platform.Network;
+import org.baton.core.service.NodeChoice;
+import org.baton.core.system.GroupFilter;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
@@ -49,6 +51,7 @@ public final class JoinClient {
   private final Timer retryTimer;
   private final Consumer<Termination> terminator;
   private final SeedAddresses seeds;
+  private final GroupSelection group;
   private final FoundingAcceptor acceptor;
   private final SequencedSet<String> untriedAddresses = new LinkedHashSet<>();
   private final Set<String> skippedAddresses = new HashSet<>();
@@ -59,7 +62,6 @@ public final class JoinClient {
   private final Map<String, String> refusalsByAddress = new LinkedHashMap<>();
   private final Map<String, Long> refusalNanosByAddress = new HashMap<>();
   private final Map<String, Long> downNanosByAddress = new HashMap<>();
-  private Optional<Long> groupId = Optional.empty();
   private AdmissionMessage.@Nullable Redirect redirect;
   private @Nullable Founder founder;
   private long lastAnswerNanos;
@@ -75,6 +77,7 @@ public final class JoinClient {
   JoinClient(
       ModuleContext context,
       LocalMember local,
+      GroupFilter filter,
       Channel<AdmissionMessage> channel,
       Consumer<Termination> terminator) {
     this.local = local;
@@ -85,6 +88,7 @@ public final class JoinClient {
     this.retryTimer = new Timer(context, this::retry);
     this.terminator = terminator;
     this.seeds = new SeedAddresses(local, local.config().seeds());
+    this.group = new GroupSelection(filter, clock);
     this.acceptor = new FoundingAcceptor(local, clock, channel, this::failJoin);
   }
 
@@ -133,21 +137,31 @@ public final class JoinClient {
   public void joinFromUsedDirectory(OptionalLong directoryGroupId) {
     hasUsedDirectory = true;
     founder = null;
-    groupId = directoryGroupId.stream().boxed().findFirst();
+    directoryGroupId.ifPresent(group::adoptGroup);
     startApplying();
   }
 
-  /** Also asks {@code member}, once. */
+  /**
+   * Tells whether this member may take part in a restart of the group {@code groupId}, which is 0
+   * if {@code source} names none. An empty directory does only if a seed has named that group.
+   */
+  public boolean acceptRestart(Peer source, long groupId) {
+    return group.acceptRestart(source, groupId, applying && !hasUsedDirectory);
+  }
+
+  /** Also asks {@code member}, once. No leader admits a joiner that names no node. */
   public void applyTo(Peer member) {
+    NodeChoice choice = node.getChoice();
     channel.send(
         member,
         new AdmissionMessage.Apply(
             member.address(),
             local.hasState(),
-            groupId,
-            node.getChoice(),
+            group.findGroupId(),
+            group.isSelected(member) ? choice : new NodeChoice(0, choice.unusableNodeIds()),
             FoundingSettings.readFrom(local.config()),
-            local.platform().getRelease()));
+            local.platform().getRelease(),
+            local.config().previousMembership().map(PreviousMembership::memberId).orElse(0L)));
   }
 
   /** Ignores any admission from now on. */
@@ -166,6 +180,7 @@ public final class JoinClient {
   public void onPeerDown(Peer peer) {
     if (peer.id() == Network.ANY_ID) {
       downNanosByAddress.put(peer.address(), clock.getNanos());
+      refusalNanosByAddress.remove(peer.address());
       skipAddress(peer.address());
     }
   }
@@ -194,6 +209,9 @@ public final class JoinClient {
         }
       }
       case AdmissionMessage.Redirect next -> {
+        if (!group.acceptRedirect(source, next)) {
+          return;
+        }
         recordAnswer(!next.isFounding());
         if (next.isFounding()) {
           founderAddresses.add(next.leader().address());
@@ -206,17 +224,23 @@ public final class JoinClient {
         redirect = next;
       }
       case AdmissionMessage.SelectNode(long epoch, long nodeId) -> {
-        if (applying && epoch >= selectionEpoch) {
+        if (applying && group.isSelected(source) && epoch >= selectionEpoch) {
           selectionEpoch = epoch;
           selectNode(nodeId);
         }
       }
-      case AdmissionMessage.Defer _ -> recordAnswer(true);
+      case AdmissionMessage.Defer _ -> {
+        if (group.acceptDeferral(source)) {
+          recordAnswer(true);
+        }
+      }
       case AdmissionMessage.OtherGroup(String address) ->
           recordRefusal(
               address,
-              "is in a group of the same name that was founded separately; keep this member's"
-                  + " data directory, which holds the history of its own group");
+              "is in a group of the same name that was founded separately; "
+                  + (hasUsedDirectory
+                      ? "keep this member's data directory, which holds the history of its own group"
+                      : "this member keeps the group that it has joined or applied to before"));
       case AdmissionMessage.Refuse(boolean evicted, String reason) ->
           terminate(evicted ? Termination.Cause.EVICTED : Termination.Cause.FAILED, reason);
       case AdmissionMessage.CheckAddress _ -> {
@@ -254,6 +278,9 @@ public final class JoinClient {
 
   /** The address check gets one retry interval, because not every member can reach itself. */
   private void startApplying() {
+    if (group.findGroupId().isEmpty()) {
+      local.config().previousMembership().ifPresent(it -> group.adoptGroup(it.groupId()));
+    }
     applying = true;
     lastAnswerNanos = clock.getNanos();
     channel.send(
@@ -410,6 +437,7 @@ public final class JoinClient {
   private void recordAnswer(boolean showsGroup) {
     lastAnswerNanos = clock.getNanos();
     groupAnswerNanos = lastAnswerNanos;
+    refusalNanosByAddress.clear();
     knowsOfGroup |= showsGroup;
     founder = null;
   }

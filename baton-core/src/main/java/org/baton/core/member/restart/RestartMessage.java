@@ -11,6 +11,16 @@ import org.baton.core.storage.record.MemberRecord;
 
 /** The messages with which members find a running group, or agree to restart it. */
 sealed interface RestartMessage {
+  /** Returns the group that this message names, or 0. */
+  default long getGroupId() {
+    return switch (this) {
+      case Inquiry inquiry -> inquiry.status().getGroupId();
+      case Answer answer -> answer.status().getGroupId();
+      case Proposal proposal -> proposal.record().groupId();
+      default -> 0;
+    };
+  }
+
   /**
    * Asks for an answer. A waiting receiver promises {@code ballot} if it can.
    *

@@ -485,7 +485,10 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
 
   private void onMessage(Peer source, RestartMessage message) {
     RestartStatusTable table = updateStatuses();
-    if (!participating || isDiskHung() || (entered && table == null)) {
+    if (!participating
+        || isDiskHung()
+        || (entered && table == null)
+        || !admission.getJoinClient().acceptRestart(source, message.getGroupId())) {
       return;
     }
     switch (message) {

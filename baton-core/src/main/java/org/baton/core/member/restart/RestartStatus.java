@@ -58,6 +58,11 @@ record RestartStatus(
   /** The part of the synced {@link MemberRecord} that others need. */
   record Recorded(List<Long> memberIds, MemberRecord.Ballot promise, ViewRecord.Version version) {}
 
+  /** Returns 0 if it has no view record. */
+  long getGroupId() {
+    return known.map(Known::groupId).orElse(0L);
+  }
+
   boolean isActive() {
     return phase == Phase.REPLAYING || phase == Phase.RUNNING;
   }

@@ -1,0 +1,186 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.baton.core.platform.Release;
+import org.baton.core.system.ChannelIds;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SecondGroup;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.Frame;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two groups with one name, whose members meet through seeds or reused addresses. */
+final class SecondGroupTest {
+  private static final Release PREVIOUS = new Release("previous", 1, 2);
+
+  @ParameterizedTest(name = "archive {0}")
+  @ValueSource(booleans = {false, true})
+  void framesOfAnotherGroupHaveNoEffect(boolean hasArchive) {
+    runBesideSecondGroup(
+        createSettings(hasArchive),
+        (cluster, second) -> assertMisdirectedFramesAreDropped(cluster, second));
+  }
+
+  @Test
+  void framesOfAForcedGenerationHaveNoEffectOnTheExcludedMembers() {
+    RestartScripts.runScript(
+        createSettings(true),
+        cluster -> {
+          SecondGroup forced = cluster.createSecondGroup();
+          forced.forceGeneration(
+              cluster.getDirectories().copyDirectory(RestartScripts.listArchiving(cluster).getFirst()));
+
+          assertMisdirectedFramesAreDropped(cluster, forced);
+
+          forced.stopMembers();
+        });
+  }
+
+  /** The first seed is the cluster's, and its admission is late. */
+  @ParameterizedTest(name = "archive {0}, previous release {1}")
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void joinerWithSeedsInTwoGroupsIsAdmittedByOne(boolean hasArchive, boolean isPreviousRelease) {
+    runBesideSecondGroup(
+        createSettings(hasArchive).withRelease(isPreviousRelease ? PREVIOUS : Release.CURRENT),
+        (cluster, second) -> {
+          cluster.installRelease(cluster.getMembers().size(), Release.CURRENT);
+          var network = cluster.getWorld().getNetwork();
+          network.setInterceptor(it -> isClusterWelcome(cluster, it) ? Scripts.dropFrame(it) : it);
+          String ownSeed = cluster.getMembers().getFirst().getSelf().address();
+          SimulatedMember joiner =
+              cluster.getFaults().joinThroughAddresses(List.of(ownSeed, second.listSeeds().getFirst()));
+          cluster.runFor(Duration.ofMillis(700));
+          network.setInterceptor(it -> it);
+
+          awaitCondition(cluster, joiner::isActive, TIMEOUT);
+
+          assertThat(second.collectAdmittedIds()).doesNotContain(joiner.getSelf().id());
+        });
+  }
+
+  @ParameterizedTest(name = "founded at level {0}, rejoined at level {1}")
+  @CsvSource({"3, 3", "2, 2", "2, 3"})
+  void rejoinerSkipsAnAddressOfItsLastViewThatAnotherGroupHasTaken(int firstLevel, int lastLevel) {
+    Scripts.assertPasses(
+        1,
+        createSettings(false).withRelease(firstLevel == 2 ? PREVIOUS : Release.CURRENT),
+        cluster -> {
+          for (int index = 0; index < 128; index++) {
+            cluster.installRelease(index, Release.CURRENT);
+          }
+          for (SimulatedMember member : List.copyOf(cluster.getMembers())) {
+            leaveGroup(cluster, member);
+            awaitCondition(cluster, cluster.getFaults().restart(member)::isActive, TIMEOUT);
+          }
+          SecondGroup second = startSecondGroup(cluster);
+          SimulatedMember rejoiner = cluster.getMembers().getLast();
+          String firstAddress = rejoiner.getStatus().view().members().getFirst().address();
+          SimulatedMember moved =
+              cluster.getMembers().stream()
+                  .filter(it -> it.getSelf().address().equals(firstAddress))
+                  .findAny()
+                  .orElseThrow();
+          assertThat(moved).isNotEqualTo(rejoiner);
+          leaveGroup(cluster, rejoiner);
+          leaveGroup(cluster, moved);
+          second.joinAt(moved.getIndex());
+          awaitCondition(cluster, () -> second.countJoinedMembers() == 4, TIMEOUT);
+          cluster.await(cluster.listActive().getFirst().requestLevel(lastLevel));
+          cluster.runFor(Duration.ofMillis(500));
+
+          awaitCondition(cluster, cluster.getFaults().restart(rejoiner)::isActive, TIMEOUT);
+
+          second.checkSeparation();
+          assertThat(cluster.listActive().stream().map(it -> it.getProcess().getGroupTag()).distinct())
+              .singleElement()
+              .matches(tag -> (tag.groupId() != 0) == (lastLevel == 3));
+          second.stopMembers();
+        });
+  }
+
+  @ParameterizedTest(name = "previous release {0}")
+  @ValueSource(booleans = {false, true})
+  void emptyDirectoryIgnoresTheRestartOfAGroupThatNoSeedNames(boolean isPreviousRelease) {
+    runBesideSecondGroup(
+        createSettings(true).withRelease(isPreviousRelease ? PREVIOUS : Release.CURRENT),
+        (cluster, second) -> {
+          SimulatedMember moved = cluster.getMembers().getLast();
+          leaveGroup(cluster, moved);
+          second.joinAt(moved.getIndex());
+          awaitCondition(cluster, () -> second.countJoinedMembers() == 4, TIMEOUT);
+          second.restartMembers();
+          cluster.getDirectories().emptyDirectory(moved);
+          cluster.installRelease(moved.getIndex(), Release.CURRENT);
+          var network = cluster.getWorld().getNetwork();
+          int memberCount = cluster.getMembers().size();
+          network.setInterceptor(
+              it ->
+                  it.source().getNodeIndex() < memberCount
+                          && it.destination().address().equals(moved.getSelf().address())
+                      ? Scripts.dropFrame(it)
+                      : it);
+
+          SimulatedMember joiner = cluster.getFaults().restart(moved);
+          cluster.runFor(Duration.ofSeconds(8));
+
+          assertThat(cluster.getDirectories().getFiles(joiner).listFiles()).isEmpty();
+          assertThat(joiner.getStatus().counters().get("foreign_frames")).isPositive();
+          network.setInterceptor(it -> it);
+          awaitCondition(cluster, joiner::isActive, TIMEOUT);
+        });
+  }
+
+  private static ClusterSettings createSettings(boolean hasArchive) {
+    return hasArchive ? RestartScripts.createSettings(5) : ClusterSettings.of(5);
+  }
+
+  private static void runBesideSecondGroup(
+      ClusterSettings settings, BiConsumer<Cluster, SecondGroup> script) {
+    Scripts.assertPasses(
+        1,
+        settings,
+        cluster -> {
+          cluster.forbidEvictions();
+          SecondGroup second = startSecondGroup(cluster);
+          script.accept(cluster, second);
+          second.checkSeparation();
+          second.stopMembers();
+        });
+  }
+
+  private static SecondGroup startSecondGroup(Cluster cluster) {
+    SecondGroup second = cluster.createSecondGroup();
+    second.foundGroup();
+    awaitCondition(cluster, () -> second.countJoinedMembers() == 3, TIMEOUT);
+    return second;
+  }
+
+  private static void assertMisdirectedFramesAreDropped(Cluster cluster, SecondGroup second) {
+    cluster.forbidEvictions();
+    second.misdirectFrames(1);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.listActive()).hasSize(5);
+    assertThat(second.countJoinedMembers()).isEqualTo(3);
+    assertThat(cluster.sumCounter("foreign_frames")).isGreaterThan(100);
+  }
+
+  private static boolean isClusterWelcome(Cluster cluster, Frame frame) {
+    return Scripts.getChannelId(frame) == ChannelIds.WELCOME
+        && frame.source().getNodeIndex() < cluster.getMembers().size();
+  }
+
+  private static void leaveGroup(Cluster cluster, SimulatedMember member) {
+    cluster.getFaults().leave(member);
+    awaitCondition(cluster, member.getProcess()::isShutDown, TIMEOUT);
+  }
+}
