@@ -1,5 +1,6 @@
 package org.baton.subscriber;
 
+import java.util.LinkedHashSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,13 +18,19 @@ import org.baton.subscriber.SubscriptionMessage.Sources;
 
 /**
  * Chooses the members that a subscriber asks, in rounds. One member may lag, or lack a part of the
- * history, so a round has a failure only if all members that may have history agree on it.
+ * history, so a round has a failure only if all members that may have history agree on it. An
+ * address may also lead to another group, so only members of the subscriber's own name the sources.
  */
 final class SourceSearch {
+  /** A member of another group may give these answers. */
+  private static final Set<Reason> FOREIGN_REASONS =
+      Set.of(Reason.OTHER_GROUP, Reason.REFUSED, Reason.UNSUPPORTED);
+
   private final List<String> seeds;
   private final RandomGenerator random;
   private final Set<String> askedAddresses = new HashSet<>();
   private final Map<String, SubscriptionException> failures = new LinkedHashMap<>();
+  private final Set<String> referredAddresses = new LinkedHashSet<>();
   private Sources sources = new Sources(List.of(), List.of());
 
   SourceSearch(List<String> seeds, RandomGenerator random) {
@@ -34,10 +41,17 @@ final class SourceSearch {
   void setSources(Sources latest) {
     if (!latest.archives().isEmpty()) {
       sources = latest;
+      referredAddresses.clear();
     }
   }
 
-  boolean knowsSources() {
+  /** These are asked until the next {@link #setSources}, but their answers are not awaited. */
+  void addReferrals(Sources referrals) {
+    referredAddresses.addAll(referrals.archives());
+    referredAddresses.addAll(referrals.formerArchives());
+  }
+
+  private boolean knowsSources() {
     return !sources.archives().isEmpty();
   }
 
@@ -55,12 +69,20 @@ final class SourceSearch {
     failures.put(address, failure);
   }
 
+  /** {@code named} has the sources that the member at {@code address} knows. */
+  void recordFailure(String address, SubscriptionException failure, Sources named) {
+    recordFailure(address, failure);
+    if (!FOREIGN_REASONS.contains(failure.getReason())) {
+      setSources(named);
+    }
+  }
+
   /** Is empty at the end of the round. The random order spreads subscribers over the archives. */
   Optional<String> selectNext() {
-    if (findCommonFailure().isPresent() && knowsSources()) {
+    if (findCommonFailure().filter(it -> !FOREIGN_REASONS.contains(it.getReason())).isPresent() && knowsSources()) {
       return Optional.empty();
     }
-    return Stream.of(sources.archives(), sources.formerArchives(), seeds)
+    return Stream.of(sources.archives(), sources.formerArchives(), List.copyOf(referredAddresses), seeds)
         .flatMap(this::shuffle)
         .filter(it -> !askedAddresses.contains(it))
         .findFirst();
@@ -72,10 +94,10 @@ final class SourceSearch {
     return copy.stream();
   }
 
-  /** Before any member has named the sources, the failure of any seed counts. */
+  /** Before any member has named the sources, every seed must have failed. */
   Optional<SubscriptionException> findCommonFailure() {
     if (!knowsSources()) {
-      return failures.values().stream().findFirst();
+      return failures.values().stream().findFirst().filter(_ -> failures.keySet().containsAll(seeds));
     }
     List<String> addresses = new ArrayList<>(sources.archives());
     addresses.addAll(sources.formerArchives());

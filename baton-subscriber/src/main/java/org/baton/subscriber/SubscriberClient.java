@@ -269,12 +269,11 @@ public final class SubscriberClient implements Subscription {
         switch (SubscriptionMessage.readFrom(frame)) {
           case Entries entries -> acceptEntries(entries, frame);
           case Failure(var sources, Reason reason, long index, String detail) -> {
-            search.setSources(sources);
-            search.recordFailure(address, new SubscriptionException(reason, index, detail));
+            search.recordFailure(address, new SubscriptionException(reason, index, detail), sources);
             fail(detail);
           }
           case Unavailable(var sources, String detail) -> {
-            search.setSources(sources);
+            search.addReferrals(sources);
             fail(detail);
           }
           case Fetch _ -> fail("it has sent a request");
