@@ -38,7 +38,9 @@ final class SecondGroupTest {
         cluster -> {
           SecondGroup forced = cluster.createSecondGroup();
           forced.forceGeneration(
-              cluster.getDirectories().copyDirectory(RestartScripts.listArchiving(cluster).getFirst()));
+              cluster
+                  .getDirectories()
+                  .copyDirectory(RestartScripts.listArchiving(cluster).getFirst()));
 
           assertMisdirectedFramesAreDropped(cluster, forced);
 
@@ -58,7 +60,9 @@ final class SecondGroupTest {
           network.setInterceptor(it -> isClusterWelcome(cluster, it) ? Scripts.dropFrame(it) : it);
           String ownSeed = cluster.getMembers().getFirst().getSelf().address();
           SimulatedMember joiner =
-              cluster.getFaults().joinThroughAddresses(List.of(ownSeed, second.listSeeds().getFirst()));
+              cluster
+                  .getFaults()
+                  .joinThroughAddresses(List.of(ownSeed, second.listSeeds().getFirst()));
           cluster.runFor(Duration.ofMillis(700));
           network.setInterceptor(it -> it);
 
@@ -101,7 +105,8 @@ final class SecondGroupTest {
           awaitCondition(cluster, cluster.getFaults().restart(rejoiner)::isActive, TIMEOUT);
 
           second.checkSeparation();
-          assertThat(cluster.listActive().stream().map(it -> it.getProcess().getGroupTag()).distinct())
+          assertThat(
+                  cluster.listActive().stream().map(it -> it.getProcess().getGroupTag()).distinct())
               .singleElement()
               .matches(tag -> (tag.groupId() != 0) == (lastLevel == 3));
           second.stopMembers();

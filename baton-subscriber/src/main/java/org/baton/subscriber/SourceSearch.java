@@ -1,11 +1,11 @@
 package org.baton.subscriber;
 
-import java.util.LinkedHashSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,10 +79,12 @@ final class SourceSearch {
 
   /** Is empty at the end of the round. The random order spreads subscribers over the archives. */
   Optional<String> selectNext() {
-    if (findCommonFailure().filter(it -> !FOREIGN_REASONS.contains(it.getReason())).isPresent() && knowsSources()) {
+    if (findCommonFailure().filter(it -> !FOREIGN_REASONS.contains(it.getReason())).isPresent()
+        && knowsSources()) {
       return Optional.empty();
     }
-    return Stream.of(sources.archives(), sources.formerArchives(), List.copyOf(referredAddresses), seeds)
+    return Stream.of(
+            sources.archives(), sources.formerArchives(), List.copyOf(referredAddresses), seeds)
         .flatMap(this::shuffle)
         .filter(it -> !askedAddresses.contains(it))
         .findFirst();
@@ -97,7 +99,9 @@ final class SourceSearch {
   /** Before any member has named the sources, every seed must have failed. */
   Optional<SubscriptionException> findCommonFailure() {
     if (!knowsSources()) {
-      return failures.values().stream().findFirst().filter(_ -> failures.keySet().containsAll(seeds));
+      return failures.values().stream()
+          .findFirst()
+          .filter(_ -> failures.keySet().containsAll(seeds));
     }
     List<String> addresses = new ArrayList<>(sources.archives());
     addresses.addAll(sources.formerArchives());

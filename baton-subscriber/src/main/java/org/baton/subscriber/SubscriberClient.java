@@ -269,7 +269,8 @@ public final class SubscriberClient implements Subscription {
         switch (SubscriptionMessage.readFrom(frame)) {
           case Entries entries -> acceptEntries(entries, frame);
           case Failure(var sources, Reason reason, long index, String detail) -> {
-            search.recordFailure(address, new SubscriptionException(reason, index, detail), sources);
+            search.recordFailure(
+                address, new SubscriptionException(reason, index, detail), sources);
             fail(detail);
           }
           case Unavailable(var sources, String detail) -> {

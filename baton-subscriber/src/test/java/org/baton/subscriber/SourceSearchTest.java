@@ -63,7 +63,9 @@ class SourceSearchTest {
 
   private List<String> listRemainingAddresses() {
     List<String> addresses = new ArrayList<>();
-    for (Optional<String> next = search.selectNext(); next.isPresent(); next = search.selectNext()) {
+    for (Optional<String> next = search.selectNext();
+        next.isPresent();
+        next = search.selectNext()) {
       addresses.add(next.get());
       search.exclude(next.get());
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import org.baton.core.platform.GroupTag;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -26,6 +25,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.baton.api.Credentials;
 import org.baton.api.Peer;
+import org.baton.core.platform.GroupTag;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
 import org.baton.transport.TestNode.Frame;

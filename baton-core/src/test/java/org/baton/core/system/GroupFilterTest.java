@@ -51,7 +51,8 @@ class GroupFilterTest {
     filter.enterGroup(OWN_TAG);
 
     for (GroupTag tag : List.of(OWN_TAG, GroupTag.NONE)) {
-      assertThat(listReachedModules(tag, ChannelIds.LOG, true)).containsExactly(FixedModule.values());
+      assertThat(listReachedModules(tag, ChannelIds.LOG, true))
+          .containsExactly(FixedModule.values());
     }
   }
 

@@ -226,7 +226,9 @@ public final class SecondGroup {
     }
   }
 
-  /** Has an empty state, so that neither group refuses the other's members for their application. */
+  /**
+   * Has an empty state, so that neither group refuses the other's members for their application.
+   */
   private final class Rejoiner implements Application {
     private final Peer self;
 

@@ -79,7 +79,9 @@ final class FaultSchedule {
 
   private Frame observeFrame(Frame frame) {
     // A second group has higher indexes.
-    if (frame.source().getNodeIndex() < cluster.getMembers().size() && rareFrames.recordAndTest(frame, getNanos()) && random.nextBoolean(RARE_FRAME_SHARE)) {
+    if (frame.source().getNodeIndex() < cluster.getMembers().size()
+        && rareFrames.recordAndTest(frame, getNanos())
+        && random.nextBoolean(RARE_FRAME_SHARE)) {
       onMilestone(Milestone.RARE_FRAME, cluster.getMembers().get(frame.source().getNodeIndex()));
     }
     return frame;

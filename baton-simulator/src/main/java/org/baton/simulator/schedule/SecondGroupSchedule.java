@@ -58,7 +58,10 @@ final class SecondGroupSchedule {
   /** A new member whose seed leads to the second group would be right to join that. */
   private void takeUnusedAddress() {
     List<SimulatedMember> stopped =
-        cluster.getMembers().stream().filter(it -> !it.getProcess().isListening()).filter(it -> it.getIndex() == seedIndex || it.getIndex() >= SEED_COUNT).toList();
+        cluster.getMembers().stream()
+            .filter(it -> !it.getProcess().isListening())
+            .filter(it -> it.getIndex() == seedIndex || it.getIndex() >= SEED_COUNT)
+            .toList();
     if (!stopped.isEmpty()
         && cluster.listRunning().stream()
             .allMatch(it -> it.getProcess().getGroupTag().groupId() != 0)) {
