@@ -3,6 +3,7 @@ package org.baton.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -10,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
+import org.baton.api.Refusal;
 import org.baton.api.View;
 import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
@@ -59,6 +61,38 @@ final class DelegateTest {
                               .as("%s on host %d", stop, hostIndex)
                               .isLessThan(Duration.ofMillis(250))));
     }
+  }
+
+  /** Its backlog takes several fetches, each of a thirty-second of the log. */
+  @Test
+  void deposedDelegateKeepsItsLeaseWhileItReadsItsBacklog() {
+    assertPasses(
+        6,
+        3,
+        cluster -> {
+          cluster.getWorkload().stop();
+          SimulatedMember delegate = cluster.listDelegates().getLast();
+          SimulatedMember sender = cluster.listDelegates().getFirst();
+          cluster.runFor(Duration.ofSeconds(5));
+          List<Long> results = new ArrayList<>();
+          delegate
+              .getApplication()
+              .setMessageObserver(
+                  message -> {
+                    if (message.sender().equals(sender.getSelf())) {
+                      results.add(delegate.send(new byte[10]));
+                    }
+                  });
+
+          cluster.getFaults().pause(delegate, PAUSE);
+          for (int index = 0; index < 90; index++) {
+            sender.send(new byte[300_000]);
+            cluster.runFor(Duration.ofMillis(10));
+          }
+          cluster.runFor(Duration.ofSeconds(3));
+
+          assertThat(results).hasSizeGreaterThan(80).doesNotContain(Refusal.NO_MAJORITY.code());
+        });
   }
 
   @Test
