@@ -274,6 +274,30 @@ final class FlowControlTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 320})
+  void riseOfTheRoundTripDoesNotThrottleALightLoad(int roundTripMillis) {
+    Scripts.assertPasses(
+        1,
+        createSettings(6).withArchive(new ClusterSettings.Archive(3, 8 << 20)),
+        cluster -> {
+          cluster.getWorkload().stop();
+          SimulatedMember sender = Scripts.listOrdinary(cluster).getLast();
+          for (int millis = 0; millis < 12_000; millis += 10) {
+            cluster.schedule(
+                MILLISECONDS.toNanos(millis),
+                () -> assertThat(sender.send(new byte[200])).isPositive());
+          }
+          cluster.runFor(Duration.ofSeconds(3));
+          Scripts.setRoundTrip(cluster, Duration.ofMillis(roundTripMillis));
+          cluster.runFor(Duration.ofSeconds(2));
+
+          for (int second = 0; second < 6; second++) {
+            assertThat(countDeliveries(cluster, sender, 1)).isGreaterThan(90);
+          }
+        });
+  }
+
   /** A message of 1 MiB takes 42 ms on a link, and three copies may precede a small one. */
   @Test
   void quietSenderDoesNotWaitBehindAQueueOfLargeMessages() {

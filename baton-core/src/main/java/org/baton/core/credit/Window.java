@@ -24,6 +24,9 @@ public final class Window {
   /** The time constant with which an unfilled window forgets its peak. */
   private static final long PEAK_DECAY_NANOS = SECONDS.toNanos(2);
 
+  /** The durable point travels to the members, and their reports return, each through a relay. */
+  private static final int REPORT_ROUND_TRIP_COUNT = 3;
+
   private final CostLedger executed = new CostLedger();
 
   /** Has no costs. Its age is the applications' part of the lag. */
@@ -34,6 +37,9 @@ public final class Window {
 
   /** Below {@link #idleCost} only if the applications need over a target delay even for that. */
   private double floorCost = MIN_COST;
+
+  /** The longest lag that has lowered the floor since it was last at {@link #idleCost}, or 0. */
+  private long floorLagNanos;
 
   /** The released cost, decayed with the target delay as its time constant. */
   private double recentCost;
@@ -63,6 +69,17 @@ public final class Window {
   /** The window does not shrink before {@code endNanos}, unless its floor or its maximum does. */
   public void holdUntil(long endNanos) {
     holdEndNanos = endNanos;
+  }
+
+  /**
+   * Restores the floor if the network explains the lag that has lowered it. The target delay
+   * follows a rise of the round trip only after seconds.
+   */
+  public void recordRoundTrip(long roundTripNanos) {
+    if (floorLagNanos > 0 && floorLagNanos < REPORT_ROUND_TRIP_COUNT * roundTripNanos) {
+      floorCost = idleCost;
+      floorLagNanos = 0;
+    }
   }
 
   public void recordDurable(long index, long nowNanos) {
@@ -103,8 +120,10 @@ public final class Window {
     long lagNanos = durable.getAge(nowNanos);
     if (lagNanos > targetDelayNanos && releasedCost > 0) {
       floorCost = Math.clamp(recentCost, (double) CostLedger.computeCost(1, 0), floorCost);
+      floorLagNanos = Math.max(floorLagNanos, lagNanos);
     } else if (lagNanos < targetDelayNanos / 2) {
       floorCost = Math.min(floorCost / decay, idleCost);
+      floorLagNanos = floorCost < idleCost ? floorLagNanos : 0;
     }
     return releasedCost;
   }

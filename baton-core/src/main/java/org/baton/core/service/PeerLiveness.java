@@ -39,6 +39,9 @@ public interface PeerLiveness {
   /** Returns the shortest recent round trip with a majority, which excludes queues. */
   long getMinRoundTripNanos();
 
+  /** Returns the smoothed round trip with a majority, plus its deviation. */
+  long getMajorityRoundTripNanos();
+
   /** Returns the last round trip with {@code node}, or 0. */
   long getRoundTripNanos(Peer node);
 

@@ -80,6 +80,11 @@ final class CreditController {
     window.recordExecuted(firstIndex, lastIndex, byteCount, nowNanos);
   }
 
+  /** See {@link Window#recordRoundTrip}. */
+  void recordRoundTrip(long roundTripNanos) {
+    window.recordRoundTrip(roundTripNanos);
+  }
+
   void recordDurable(long index, long nowNanos) {
     window.recordDurable(index, nowNanos);
   }

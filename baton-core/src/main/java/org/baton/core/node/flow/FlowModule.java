@@ -247,6 +247,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private void submitCredit(List<FlowReport> own, List<FlowReport> received, long nowNanos) {
     own.forEach(report -> controller.recordReport(report, nowNanos));
     received.forEach(report -> controller.recordReport(report, nowNanos));
+    controller.recordRoundTrip(liveness.getMajorityRoundTripNanos());
     Credit next = controller.computeCredit(liveness.getMinRoundTripNanos(), nowNanos);
     lateSenders.sendGrants(received, next);
     if (!own.isEmpty() || !received.isEmpty() || !next.equals(credit)) {

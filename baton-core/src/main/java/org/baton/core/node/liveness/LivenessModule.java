@@ -186,6 +186,11 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   }
 
   @Override
+  public long getMajorityRoundTripNanos() {
+    return table.getMajorityRoundTripNanos();
+  }
+
+  @Override
   public long getRoundTripNanos(Peer node) {
     return table.getState(node).getRoundTripNanos();
   }

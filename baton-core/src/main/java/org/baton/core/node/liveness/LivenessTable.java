@@ -60,6 +60,10 @@ final class LivenessTable {
     return roundTrips.getMinNanos();
   }
 
+  long getMajorityRoundTripNanos() {
+    return roundTrips.getEstimateNanos();
+  }
+
   /** Returns the last platform time at which a majority is known to have been reachable. */
   long getMajorityNanos() {
     return majorityNanos;
