@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -62,6 +63,53 @@ final class ResendTest {
 
           assertThat(copyCount).hasValueGreaterThan(2);
           assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence);
+        });
+  }
+
+  /** A stalled pace leaves no share, so each repetition waits until its predecessor is ordered. */
+  @Test
+  void lostRunsAreRepeatedWithinTheShare() {
+    int runCount = 5;
+    long delayNanos = 10_000_000;
+    Scripts.assertPasses(
+        12,
+        cluster -> {
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setConditions(new NetworkConditions(delayNanos, 0, 125_000_000, 0, 0, 0, false));
+          cluster.getWorkload().start(Workload.Settings.steady(1000));
+          cluster.runFor(Duration.ofSeconds(3));
+          SimulatedMember sender = findNonWriter(cluster);
+          List<Long> copyNanos = new ArrayList<>();
+          network.setInterceptor(
+              frame ->
+                  frame.source().equals(sender.getProcess())
+                          && frame.body().length > PAYLOAD_BYTES
+                          && ByteBuffer.wrap(frame.body()).getLong(16) == 0
+                          && copyNanos.add(cluster.getWorld().getNanos())
+                          && copyNanos.size() <= runCount
+                      ? new Frame(
+                          frame.source(),
+                          UNKNOWN_PEER,
+                          frame.priority(),
+                          frame.header(),
+                          frame.body())
+                      : frame);
+          for (SimulatedMember member : cluster.getMembers()) {
+            cluster.getFaults().blockConsumer(member, Duration.ofSeconds(2));
+          }
+          cluster.runFor(Duration.ofMillis(150));
+
+          for (int index = 0; index < runCount; index++) {
+            sender.send(cluster.getWorld().splitRandom().nextBytes(PAYLOAD_BYTES));
+            cluster.runFor(Duration.ofMillis(20));
+          }
+          cluster.runFor(Duration.ofMillis(1500));
+
+          assertThat(copyNanos).hasSize(2 * runCount);
+          for (int index = runCount + 1; index < copyNanos.size(); index++) {
+            assertThat(copyNanos.get(index) - copyNanos.get(index - 1))
+                .isGreaterThan(2 * delayNanos);
+          }
         });
   }
 

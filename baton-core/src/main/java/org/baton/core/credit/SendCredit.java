@@ -1,5 +1,6 @@
 package org.baton.core.credit;
 
+import java.util.ArrayDeque;
 import org.baton.core.block.SealedRun;
 import org.baton.core.state.Command.Credit;
 
@@ -23,10 +24,14 @@ public final class SendCredit {
   /** A run that so many windows have overtaken waits for its own node, not for the group. */
   private static final long OVERDUE_TICKS = 2 * Window.TICKS_PER_WINDOW;
 
+  /** The sender's backlog when it sent the run that starts with {@code firstSequence}. */
+  private record BacklogSample(long firstSequence, long cost) {}
+
   /** By sequence number, unlike {@link #accepted}. */
   private final CostLedger unaccepted = new CostLedger();
 
   private final CostLedger accepted = new CostLedger();
+  private final ArrayDeque<BacklogSample> unconfirmedBacklogs = new ArrayDeque<>();
   private Credit credit = INITIAL_CREDIT;
   private long queuedCount;
   private long queuedCost;
@@ -34,6 +39,9 @@ public final class SendCredit {
   private long lastDemand;
   private long reportedDemand;
   private long countedDemand;
+
+  /** At most the backlog at the sending of the last run that is known to be ordered. */
+  private long confirmedDemand;
 
   /** What this sender has sent while the pace passed about the last window. */
   private double recentCost;
@@ -46,15 +54,21 @@ public final class SendCredit {
   /**
    * A demand reaches the leader, and returns in a credit, within about two further credits. Until
    * then the share does not reflect it, and all senders could spend the same spare window.
+   *
+   * <p>After an outage or a pause, however, any number of credits can predate the demand. So it
+   * also counts only once a run is ordered that was sent while it existed: the credits from that
+   * run's slot on are newer than the demand.
    */
   public void applyCredit(Credit newCredit, long releasedSequence) {
     unaccepted.releaseUpTo(releasedSequence);
+    confirmDemand(releasedSequence);
     long tickCount = Math.max(newCredit.paceTicks() - credit.paceTicks(), 0);
     recentCost *= StrictMath.exp((double) -tickCount / Window.TICKS_PER_WINDOW);
     isNodeLate = releasedSequence > 0;
     credit = newCredit;
     long demand = getDemand();
-    countedDemand = Math.min(reportedDemand, demand);
+    confirmedDemand = Math.min(confirmedDemand, getBacklogCost());
+    countedDemand = Math.min(Math.min(reportedDemand, demand), confirmedDemand);
     reportedDemand = Math.min(lastDemand, demand);
     lastDemand = demand;
     accepted.releaseUpTo(credit.paceIndex());
@@ -83,6 +97,7 @@ public final class SendCredit {
     queuedCost -= cost;
     recentCost += (double) cost;
     unaccepted.addRange(run.getFirstSequence(), run.getLastSequence(), cost, credit.paceTicks());
+    unconfirmedBacklogs.add(new BacklogSample(run.getFirstSequence(), getBacklogCost()));
   }
 
   /** The queued message with {@code sequence} has joined the last sent run. */
@@ -98,6 +113,15 @@ public final class SendCredit {
   public void recordAccepted(long sequence, long firstIndex, long lastIndex) {
     accepted.addRange(firstIndex, lastIndex, unaccepted.releaseUpTo(sequence), 0);
     accepted.releaseUpTo(credit.paceIndex());
+    confirmDemand(sequence);
+  }
+
+  /** The messages up to {@code orderedSequence} are ordered, and need not be durable. */
+  public void confirmDemand(long orderedSequence) {
+    while (!unconfirmedBacklogs.isEmpty()
+        && unconfirmedBacklogs.element().firstSequence() <= orderedSequence) {
+      confirmedDemand = unconfirmedBacklogs.remove().cost();
+    }
   }
 
   /** Returns the cost that may be sent now. A positive value allows at least one message. */

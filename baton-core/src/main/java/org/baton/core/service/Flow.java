@@ -31,6 +31,9 @@ public interface Flow {
   /** Tells whether the last credit limits the senders. */
   boolean isThrottled();
 
+  /** Returns the {@code share} of the last credit. */
+  long getShare();
+
   /** Tells whether executed slots spend much of the window's delay waiting for the archives. */
   boolean isWaitingForArchives();
 }

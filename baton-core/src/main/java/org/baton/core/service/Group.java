@@ -32,8 +32,8 @@ public interface Group {
   boolean isMemoryLimited();
 
   /**
-   * Returns the size of the blocks with runs that wait for a predecessor. A slot drops those runs
-   * if it {@linkplain #isMemoryLimited is limited} and orders no block.
+   * Returns the size of the blocks with runs that wait for a predecessor. See {@link
+   * org.baton.core.slot.RunSequence#dropsHeldRuns}.
    */
   long countHeldBytes();
 

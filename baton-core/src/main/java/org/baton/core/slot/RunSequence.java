@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.baton.spi.codec.Since;
 import org.baton.spi.service.BlockId;
 import org.baton.spi.service.Cut;
 import org.baton.spi.service.RunRange;
@@ -16,10 +17,15 @@ import org.baton.spi.service.RunRange;
  * @param cut the blocks that a member must hold before it votes
  * @param sharedByteCount the size in a node's log of the blocks that no earlier slot has cut
  * @param isMemoryLimited further runs wait until the log of some node has space
+ * @param keepsHeldRuns that space becomes free once earlier slots are durable
  */
 public record RunSequence(
-    Cut cut, List<Span> spans, long sharedByteCount, boolean isMemoryLimited) {
-  public static final RunSequence EMPTY = new RunSequence(Cut.EMPTY, List.of(), 0, false);
+    Cut cut,
+    List<Span> spans,
+    long sharedByteCount,
+    boolean isMemoryLimited,
+    @Since(3) boolean keepsHeldRuns) {
+  public static final RunSequence EMPTY = new RunSequence(Cut.EMPTY, List.of(), 0, false, false);
 
   // These bound the size of a slot.
   static final int MAX_LANES = 256;
@@ -69,7 +75,12 @@ public record RunSequence(
               bounds.first().firstRunIndex(),
               bounds.last().endRunIndex()));
     }
-    return new RunSequence(new Cut(lastBlocks), spans, 0, false);
+    return new RunSequence(new Cut(lastBlocks), spans, 0, false, false);
+  }
+
+  /** Held runs may occupy the memory that their predecessors wait for. */
+  public boolean dropsHeldRuns() {
+    return isMemoryLimited && !keepsHeldRuns && cut.lastBlocks().isEmpty();
   }
 
   /** Passes the runs to {@code action} in order, one block at a time. */

@@ -24,7 +24,7 @@ final class OpenLoopLoad {
    */
   static final int BATCH_SIZE = 32;
 
-  private static final int MESSAGE_BYTES = BATCH_SIZE * 140;
+  static final int MESSAGE_BYTES = BATCH_SIZE * 140;
 
   private static final long QUIET_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
   private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(10);

@@ -85,6 +85,13 @@ public final class DurableOutput implements DurabilityGate.Output {
     sendQueue.applyCredit(credit, releasedSequence);
   }
 
+  /** Spares a sender that lacks credit the wait for the disks. {@code slot} is not durable yet. */
+  void confirmDemand(ExecutedSlot slot, long senderId) {
+    if (sendQueue.isWaitingForCredit()) {
+      sendQueue.confirmDemand(slot.findLastSequence(senderId));
+    }
+  }
+
   void setLeaseOverdue(boolean isOverdue) {
     sendQueue.setLeaseOverdue(isOverdue);
   }

@@ -241,6 +241,7 @@ public final class StreamConsumer {
     LogEntry entry =
         new LogEntry(executed.slot(), change == null ? requireNonNull(state) : change.state());
     gate.add(entry);
+    output.confirmDemand(executed.slot(), self.id());
     applySlot(entry, change, publishedNanos);
   }
 

@@ -398,6 +398,11 @@ public final class SendQueue implements SendPort {
     }
   }
 
+  /** See {@link SendCredit#confirmDemand}. */
+  public synchronized void confirmDemand(long orderedSequence) {
+    credit.confirmDemand(orderedSequence);
+  }
+
   private synchronized boolean pollResumption() {
     boolean resumes = isWaitingForCredit && getSendableCost() > 0;
     isWaitingForCredit &= !resumes;

@@ -386,12 +386,11 @@ public final class DeliveryModule implements ProtocolModule, Group {
 
   private List<ExecutedSlot.DeliveredRun> orderRuns(RunSequence sequence) {
     Cut cut = sequence.cut();
+    if (sequence.dropsHeldRuns()) {
+      notifyOfDroppedRuns(filter.collectHeldRuns(members.listMemberIds()));
+      filter.dropHeldRuns();
+    }
     if (cut.lastBlocks().isEmpty()) {
-      if (sequence.isMemoryLimited()) {
-        // They may occupy the memory that their predecessors wait for.
-        notifyOfDroppedRuns(filter.collectHeldRuns(members.listMemberIds()));
-        filter.dropHeldRuns();
-      }
       return List.of();
     }
     List<ExecutedSlot.DeliveredRun> runs = new ArrayList<>();

@@ -17,6 +17,7 @@ import org.baton.api.Peer;
 import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
 import org.baton.core.platform.Platform;
+import org.baton.core.service.Flow;
 import org.baton.core.service.Group;
 import org.baton.core.service.Lanes;
 import org.baton.core.service.Leaves;
@@ -47,7 +48,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hands the runs of this node's members to the multicast module in batches, and repeats them until
- * they are ordered. The delivery filter removes the duplicates.
+ * they are ordered, within their senders' credit. The delivery filter removes the duplicates.
  */
 public final class OutboxModule implements ProtocolModule, Outbox, Group.Events {
   /** Copies of this size cost less than the round trip of a probe. */
@@ -79,6 +80,9 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     /** Set if the batch may be lost. It repeats the batch once no copy is in transit. */
     @Nullable Consumer<Run> pendingRoute;
 
+    /** Set if the batch must be repeated. It does so once the {@link ResendWindow} admits it. */
+    @Nullable Consumer<Run> dueRoute;
+
     SentBatch(RunBatch batch, long sequence, long sentNanos) {
       this.batch = batch;
       this.sequence = sequence;
@@ -98,6 +102,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final BlockStore store;
   private final Lanes lanes;
   private final Group group;
+  private final Flow flow;
   private final NodeMembers members;
   private final Timer timer;
   private final Timer pollTimer;
@@ -112,6 +117,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final ArrayDeque<SentBatch> unorderedBatches = new ArrayDeque<>();
 
   private boolean canSend;
+  private boolean hasDueBatches;
 
   /** Writes a successor's runs until it has a multicast module, which follows its whole backlog. */
   private @Nullable Peer interimWriter;
@@ -139,6 +145,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     this.store = context.require(BlockStore.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.group = context.require(Group.SERVICE);
+    this.flow = context.require(Flow.SERVICE);
     this.members = context.require(NodeMembers.SERVICE);
     this.timer = new Timer(context, this::sendRuns);
     this.pollTimer = new Timer(context, this::resendLostBatches);
@@ -221,7 +228,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       if (sent.batch.getRuns().stream()
           .map(run -> new MessageId(run.getSenderId(), run.getFirstSequence()))
           .anyMatch(firstMessages::contains)) {
-        resendBatch(sent, multicast::multicast);
+        markDue(sent, multicast::multicast);
       }
     }
     pollBackoff.reset();
@@ -239,6 +246,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   public void onExecuted(ExecutedSlot slot) {
     recordStall();
     removeOrderedBatches();
+    resendDueBatches();
     for (Command command : slot.getCommands()) {
       if (command instanceof Command.RecordDelegate takeover && takeover.nodeId() != self.id()) {
         // The predecessor may have stopped before it wrote these batches.
@@ -392,7 +400,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     for (SentBatch sent : unorderedBatches) {
       boolean hasSameWriter = Objects.equals(sent.batch.getWriter(), overdueWriter);
       if (sent.equals(oldest) || (hasSameWriter && isWriterStalled)) {
-        resendBatch(sent, route);
+        markDue(sent, route);
       } else {
         sent.pendingRoute = route;
       }
@@ -452,7 +460,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   /** Repeats the batches whose last writer matches, even if they are in transit. */
   private void resend(Predicate<@Nullable Peer> writerFilter) {
-    listBatches(writerFilter).forEach(sent -> resendBatch(sent, multicast::multicast));
+    listBatches(writerFilter).forEach(sent -> markDue(sent, multicast::multicast));
+    resendDueBatches();
   }
 
   /** Some of the batches whose last writer matches are lost, and the others may be queued. */
@@ -478,22 +487,48 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     long pingTimeoutNanos = getPingTimeoutNanos();
     for (SentBatch sent : unorderedBatches) {
       Consumer<Run> route = sent.pendingRoute;
-      if (route == null || sent.batch.getRuns().stream().allMatch(this::isInLog)) {
+      if (route == null
+          || sent.dueRoute != null
+          || sent.batch.getRuns().stream().allMatch(this::isInLog)) {
         sent.pendingRoute = null;
       } else if (pollInTransit(sent, pingTimeoutNanos)) {
         isAnyInTransit = true;
       } else {
-        resendBatch(sent, route);
+        markDue(sent, route);
       }
     }
+    resendDueBatches();
     if (isAnyInTransit) {
       pollTimer.schedule(pollBackoff.recordAttempt(MIN_POLL_INTERVAL_NANOS));
+    }
+  }
+
+  private void markDue(SentBatch sent, Consumer<Run> route) {
+    sent.dueRoute = route;
+    hasDueBatches = true;
+  }
+
+  /** Repeats the due batches, oldest first, as far as their senders' shares allow. */
+  private void resendDueBatches() {
+    if (!hasDueBatches) {
+      return;
+    }
+    hasDueBatches = false;
+    var window = new ResendWindow(flow.getShare());
+    for (SentBatch sent : unorderedBatches) {
+      boolean isAdmitted =
+          window.addRuns(sent.batch.getRuns().stream().filter(run -> !isResolved(run)).toList());
+      if (sent.dueRoute != null && isAdmitted) {
+        resendBatch(sent, sent.dueRoute);
+      }
+      hasDueBatches |= sent.dueRoute != null;
     }
   }
 
   private void resendBatch(SentBatch sent, Consumer<Run> route) {
     timeout.restart();
     sent.pendingRoute = null;
+    sent.dueRoute = null;
     sent.precedingSequence = lastSequence;
     sent.lastSentNanos = clock.getNanos();
     resentRuns.add(sent.batch.getRuns().size());

@@ -121,6 +121,11 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   }
 
   @Override
+  public long getShare() {
+    return credit.share();
+  }
+
+  @Override
   public boolean isWaitingForArchives() {
     return getLag(archives.getDurablePoint().position().slotIndex(), clock.getNanos()).nanos()
         > credit.targetDelayNanos() / 2;

@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.baton.core.service.Lanes;
 import org.baton.core.slot.EndorsedRuns;
 import org.baton.core.slot.RunSequence;
@@ -20,6 +22,9 @@ final class OrderingLimit {
   /** By limit id, the {@link SlotLog#getTotalBytes} from which no further block is ordered. */
   private final Map<Long, Long> limits = new HashMap<>();
 
+  /** The ids of the limits that would admit no block even if all slots were durable. */
+  private final Set<Long> closedLimitIds = new HashSet<>();
+
   private long minLimit = Long.MAX_VALUE;
 
   private long maxSlotBytes = MAX_SLOT_BYTES;
@@ -34,6 +39,11 @@ final class OrderingLimit {
       limits.remove(limitId);
     } else {
       limits.put(limitId, log.getTotalBytes(slotIndex) + byteCount);
+    }
+    if (byteCount > 0) {
+      closedLimitIds.remove(limitId);
+    } else {
+      closedLimitIds.add(limitId);
     }
     minLimit = limits.isEmpty() ? Long.MAX_VALUE : Collections.min(limits.values());
   }
@@ -77,7 +87,9 @@ final class OrderingLimit {
     for (BlockId last : runs.cut().lastBlocks()) {
       byteCount += lanes.countSharedBytes(getCutPosition(log, last), last);
     }
-    return new RunSequence(runs.cut(), runs.spans(), byteCount, isLimited);
+    // Dropped runs are ordered again, so they stay unless nothing else can free the limit.
+    boolean keepsHeldRuns = isLimited && closedLimitIds.isEmpty();
+    return new RunSequence(runs.cut(), runs.spans(), byteCount, isLimited, keepsHeldRuns);
   }
 
   /** A proposer has executed every slot from before the last truncation of {@code log}. */
