@@ -1,5 +1,6 @@
 package org.baton.cli;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.baton.cli.ReleaseFixtures.copyFixture;
@@ -90,7 +91,11 @@ class ReleaseDataDirectoryTest {
     "0.3.0/pending-swap, a b c, 1, 33",
     "0.3.0/forced, a c, 1, 18",
     "0.3.0/forced, b d e, 19, 27",
-    "0.3.0/sole-founder, a, 1, 3"
+    "0.3.0/sole-founder, a, 1, 3",
+    "0.4.0/killed, a b c, 1, 120",
+    "0.4.0/names, a b c, 74, 155",
+    "0.4.0/forced, a c, 1, 18",
+    "0.4.0/forced, d e, 19, 27"
   })
   void archiveReadPrintsEveryMessage(String name, String members, int firstIndex, int lastIndex)
       throws IOException {
@@ -136,7 +141,10 @@ class ReleaseDataDirectoryTest {
     "0.3.0/killed, a b c, COMPLETED, sequencer{}",
     "0.3.0/shut-down, a b c, COMPLETED, sequencer{}",
     "0.3.0/pending-swap, a b c d e, ABORTED, sequencer{}",
-    "0.3.0/forced, b d e, COMPLETED, sequencer{}"
+    "0.3.0/forced, b d e, COMPLETED, sequencer{}",
+    "0.4.0/killed, a b c, COMPLETED, sequencer{}",
+    "0.4.0/names, a b c, COMPLETED, sequencer{}",
+    "0.4.0/forced, b d e, COMPLETED, sequencer{}"
   })
   void groupRestartsAndContinues(
       String name, String members, SwapRecord.State lastSwapState, String rollbackModule)
@@ -178,6 +186,26 @@ class ReleaseDataDirectoryTest {
           assertThat(archived).endsWith(messages.getLast());
           assertThat(messages).containsSequence(archived);
         });
+  }
+
+  @Test
+  void historyOfAnEarlierGenerationIsReadable() throws IOException {
+    copyGroup("0.4.0/names");
+
+    assertThat(printArchive("a", "--generation=1"))
+        .map(ReleaseDataDirectoryTest::describeJsonMessage)
+        .isEqualTo(selectMessages(readExpected("transcript.txt")).subList(0, 73));
+  }
+
+  /** One name is in the last snapshot, and the other in the entries after it. */
+  @Test
+  void namesKeepTheirNumbers() throws IOException {
+    copyGroup("0.4.0/names");
+
+    startMembers("a b c");
+
+    assertThat(getMember().getSenderNames()).isEqualTo(Map.of("early", 7L, "late", 11L));
+    assertThat(getMember().openSender("early").join().getAcceptedNumber()).isEqualTo(7);
   }
 
   /** The active jar and its fallback both need SPI 1. */

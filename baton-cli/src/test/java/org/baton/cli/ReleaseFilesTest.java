@@ -24,7 +24,7 @@ class ReleaseFilesTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0/run", "0.3.0/run"})
+  @ValueSource(strings = {"0.1.0/run", "0.3.0/run", "0.4.0/run"})
   void scenarioCheckReadsTheRunRecordAndTheHistories(String name) throws IOException {
     Path run = copyFixture(name, directory);
 
