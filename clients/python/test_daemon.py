@@ -59,6 +59,28 @@ class ShutdownTest(unittest.TestCase):
         message = receive_until(restarted, lambda it: isinstance(it, baton.Message))
         self.assertEqual(message.index, last_index + 1)
 
+    def test_lagging_client_that_leaves_after_the_shutdown_gets_every_message(self):
+        group = self.enterContext(LocalGroup())
+        sender, reader, laggard = self.start_members(group, "--found")
+        for _ in range(50):
+            sender.send_message(bytes(100_000))
+        with ThreadPoolExecutor() as executor:
+            streams = [executor.submit(list, member) for member in (sender, reader)]
+            last_index = group.shut_down_group(sender.peer.address)
+        for stream in streams:
+            self.assertEqual(stream.result()[-1].cause, "SHUT_DOWN")
+        self.assertEqual(group.wait_for_exit("a"), 0)
+        self.assertEqual(group.wait_for_exit("b"), 0)
+
+        laggard.leave_group()
+        time.sleep(0.5)
+
+        events = list(laggard)
+        self.assertEqual(sum(isinstance(it, baton.Message) for it in events), last_index)
+        self.assertEqual(events[-1].cause, "SHUT_DOWN")
+        self.assertEqual(group.wait_for_exit("c"), 0)
+        self.assertGreater(last_index, 10)
+
 
 class TimeAndBarrierTest(unittest.TestCase):
     def test_ticks_and_barriers(self):

@@ -274,6 +274,11 @@ final class RuntimeMember implements ManagedMember {
   }
 
   @Override
+  public boolean hasPendingCallbacks() {
+    return member.hasPendingCallbacks();
+  }
+
+  @Override
   public boolean permitsOperatorSends() {
     return member.permitsOperatorSends();
   }

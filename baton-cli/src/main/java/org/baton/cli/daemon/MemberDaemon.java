@@ -1,5 +1,6 @@
 package org.baton.cli.daemon;
 
+import org.baton.core.assembly.ManagedMember;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.UncheckedIOException;
@@ -196,7 +197,11 @@ public final class MemberDaemon implements AutoCloseable {
   }
 
   private void leaveGroup(Member member, Client client) {
-    if (member.whenTerminated().isDone() || !member.getStatus().hasMajority()) {
+    if (member.whenTerminated().isDone()) {
+      return;
+    }
+    if (!member.getStatus().hasMajority()) {
+      awaitCallbacks((ManagedMember) member, client);
       return;
     }
     CompletableFuture<Void> left = member.leave();
@@ -206,6 +211,21 @@ public final class MemberDaemon implements AutoCloseable {
           leaveTimeout.toMillis());
     } else if (left.isCompletedExceptionally()) {
       LOGGER.warn("Stopping without a graceful leave: {}", left.exceptionNow().getMessage());
+    }
+  }
+
+  /** A member that cannot leave, or has terminated, still owes its client the backlog. */
+  private void awaitCallbacks(ManagedMember member, Client client) {
+    long deadlineNanos = System.nanoTime() + leaveTimeout.toNanos();
+    while (member.hasPendingCallbacks()) {
+      boolean isOverdue =
+          System.nanoTime() - deadlineNanos > 0 && !client.isReading().test(leaveTimeout);
+      if (isOverdue || waitFor(stopTimedOut, PROGRESS_CHECK_INTERVAL)) {
+        LOGGER.warn(
+            "Stopping before the client has read its backlog: leave-timeout of {} ms has passed",
+            leaveTimeout.toMillis());
+        return;
+      }
     }
   }
 

@@ -27,6 +27,12 @@ import org.baton.core.state.UpgradeStatus;
 public interface ManagedMember extends Member {
   String getGroup();
 
+  /**
+   * Tells whether the application has yet to receive something that needs no majority: a durable
+   * message, or a termination that is decided. {@link #close} would drop it.
+   */
+  boolean hasPendingCallbacks();
+
   /** See {@link org.baton.api.Application#permitsOperatorSends}. */
   boolean permitsOperatorSends();
 

@@ -99,6 +99,12 @@ final class StackDriver implements Network.Receiver {
     return deliveryQueue.isRestored();
   }
 
+  boolean hasUnconsumedMessages() {
+    return deliveryQueue.isRestored()
+        && consumer.hasEntered()
+        && deliveryQueue.getConsumedIndex() < consumer.getGate().getPosition().lastIndex();
+  }
+
   DurableOutput getOutput() {
     return output;
   }

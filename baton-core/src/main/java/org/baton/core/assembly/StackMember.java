@@ -316,6 +316,13 @@ public final class StackMember implements ManagedMember {
   }
 
   @Override
+  public boolean hasPendingCallbacks() {
+    return lifecycle.getTermination() != null
+        ? !whenTerminated().isDone()
+        : driver.hasUnconsumedMessages();
+  }
+
+  @Override
   public boolean permitsOperatorSends() {
     return permitsOperatorSends;
   }
