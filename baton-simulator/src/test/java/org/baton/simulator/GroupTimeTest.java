@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
 import org.baton.core.platform.Release;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -142,6 +147,30 @@ final class GroupTimeTest {
         });
   }
 
+  @Test
+  void dryRunOfALoneFounderDoesNotStartTheTime() {
+    var outcome =
+        new Simulation(1, RestartScripts.createSettings(1), null)
+            .run(
+                cluster -> {
+                  cluster.getWorld().setClockError("host0", DAYS.toMicros(1));
+                  cluster.getWorld().setStartEpochMicros(DAYS.toMicros(20_000));
+                  cluster.startInitialMembers();
+                },
+                cluster -> {
+                  var module = ModuleSpec.of(ModuleKind.TOTAL_ORDER, "multi-paxos");
+                  SwapRequest request =
+                      cluster.createSwap(SwapRequest.Mode.DRY_RUN, List.of(module));
+                  assertThat(cluster.await(cluster.getMembers().getFirst().swap(request)).state())
+                      .isEqualTo(SwapRecord.State.VALIDATED);
+
+                  addTwoHosts(cluster);
+
+                  assertTimeIsCorrect(cluster);
+                });
+    assertThat(outcome.violations()).isEmpty();
+  }
+
   /** The leader orders messages at level 1 without a second clock, as beside an earlier release. */
   @Test
   void wrongClockAtLevel1HasNoEffectOnLevel2() {
@@ -155,10 +184,7 @@ final class GroupTimeTest {
           RestartScripts.restartAll(cluster);
           SimulatedMember leader = cluster.listActive().getFirst();
           assertThat(sendAndGetTimestamp(cluster)).isZero();
-          for (int count = 0; count < 2; count++) {
-            Scripts.awaitCondition(
-                cluster, cluster.getFaults().join()::isActive, RestartScripts.TIMEOUT);
-          }
+          addTwoHosts(cluster);
 
           assertThat(cluster.await(leader.requestLevel(2))).isEmpty();
 
@@ -206,6 +232,12 @@ final class GroupTimeTest {
     assertThat(application.getTickCount() - tickCount).isEqualTo(expectedCount);
     assertThat(cluster.sumCounter("archive_syncs") - syncCount).isEqualTo(3 * expectedCount);
     assertThat(application.getLastIndex()).isEqualTo(lastIndex);
+  }
+
+  private static void addTwoHosts(Cluster cluster) {
+    for (int count = 0; count < 2; count++) {
+      Scripts.awaitCondition(cluster, cluster.getFaults().join()::isActive, RestartScripts.TIMEOUT);
+    }
   }
 
   private static void setAllClockErrors(Cluster cluster, long micros) {

@@ -1,6 +1,5 @@
 package org.baton.cli.daemon;
 
-import org.baton.core.assembly.ManagedMember;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.UncheckedIOException;
@@ -23,6 +22,7 @@ import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.cli.daemon.DaemonService.Client;
+import org.baton.core.assembly.ManagedMember;
 import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -78,6 +78,21 @@ public final class GroupClock {
     }
   }
 
+  /** Tells whether a slot has had a time, which binds all later ones. */
+  public boolean hasStarted() {
+    return lastTimeMicros > 0;
+  }
+
+  /**
+   * Estimates the group time, or returns the wall clock before that has started. Unlike a wall
+   * clock, the result can be compared with that of another host.
+   */
+  public long estimateMicros() {
+    return hasStarted()
+        ? lastTimeMicros + readMonotonicMicros() - lastMonotonicMicros
+        : wallClock.getAsLong();
+  }
+
   /** Returns the time for the next slot. */
   public long readMicros() {
     long nowMicros = readMonotonicMicros();

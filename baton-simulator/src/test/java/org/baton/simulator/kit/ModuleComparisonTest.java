@@ -208,6 +208,24 @@ final class ModuleComparisonTest {
   }
 
   @Test
+  void slowClockOfTheFormerLeaderDoesNotEndAProbation() {
+    Scripts.assertPasses(
+        5,
+        cluster -> {
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          cluster.getWorld().setClockError(leader.getSelf().host(), -70_000_000);
+          assertStays(cluster, createRequest(cluster, TOTAL_ORDER));
+          cluster.getFaults().crash(leader, false);
+          cluster.runFor(Duration.ofSeconds(6));
+
+          delay = DELAY;
+
+          Scripts.awaitCondition(
+              cluster, () -> findRollback(cluster).isPresent(), Duration.ofSeconds(6));
+        });
+  }
+
+  @Test
   void probationEndsAfter60s() {
     Scripts.assertPasses(
         3,

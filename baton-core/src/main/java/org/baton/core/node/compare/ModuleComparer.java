@@ -43,6 +43,7 @@ import org.baton.core.system.BulkChannel;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.ModuleFrames;
+import org.baton.core.timing.GroupClock;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
@@ -74,6 +75,7 @@ public final class ModuleComparer {
   private record Probation(long installationId, long endNanos, RegressionJudge judge) {}
 
   private final Platform platform;
+  private final GroupClock groupClock;
   private final Duration timerSlack;
   private final Replacement replacement;
   private final Flow flow;
@@ -99,6 +101,7 @@ public final class ModuleComparer {
   public ModuleComparer(
       ModuleContext context, LocalMember local, ServiceStack stack, ModuleFrames frames) {
     this.platform = local.platform();
+    this.groupClock = local.groupClock();
     this.timerSlack = local.config().batchInterval();
     this.replacement = context.require(Replacement.SERVICE);
     this.flow = context.require(Flow.SERVICE);
@@ -237,7 +240,7 @@ public final class ModuleComparer {
   private List<ModuleComparison> createComparisons(PendingSwap swap) {
     boolean hasMirror = swap.proposal().shadowNanos() > 0;
     return trialJudges.values().stream()
-        .map(it -> it.createComparison(hasMirror, platform.getEpochMicros(), platform.nanoTime()))
+        .map(it -> it.createComparison(hasMirror, groupClock.estimateMicros(), platform.nanoTime()))
         .toList();
   }
 
@@ -266,7 +269,7 @@ public final class ModuleComparer {
     long nowNanos = platform.nanoTime();
     long ageNanos =
         MILLISECONDS.toNanos(
-            MICROSECONDS.toMillis(platform.getEpochMicros()) - evidence.endEpochMillis());
+            MICROSECONDS.toMillis(groupClock.estimateMicros()) - evidence.endEpochMillis());
     var judge =
         new RegressionJudge(
             installation.fallback(), installation.spec(), evidence.current(), timerSlack, nowNanos);
@@ -348,7 +351,7 @@ public final class ModuleComparer {
             kind,
             requireNonNull(probations.get(kind)).installationId(),
             "in its probation, " + judge.findRegression(),
-            List.of(judge.createComparison(false, platform.getEpochMicros(), nowNanos))));
+            List.of(judge.createComparison(false, groupClock.estimateMicros(), nowNanos))));
   }
 
   /**

@@ -33,7 +33,7 @@ public final class FailoverModule implements ProtocolModule, Group.Events {
     context.subscribe(Group.SERVICE, new ResponseMonitor(context, local));
     this.recovery = new RecoveryTrigger(context);
     this.rolePolicy = new RolePolicy(context);
-    this.moduleFaultPolicy = new ModuleFaultPolicy(context);
+    this.moduleFaultPolicy = new ModuleFaultPolicy(context, local.groupClock());
     this.audit = new ModuleAudit(context);
     this.leaderTask = new LeaderTask(context, this::replaceFailures);
     this.rosterChanges = local.counters().register("roster_changes");

@@ -25,11 +25,11 @@ import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Installation;
 import org.baton.core.state.Node;
+import org.baton.core.timing.GroupClock;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
-import org.baton.spi.service.WallClock;
 
 /**
  * The leader's response to the module faults that members report. Faults on one host cost its
@@ -50,7 +50,7 @@ final class ModuleFaultPolicy {
   private static final long SURVIVOR_JOIN_NANOS = SECONDS.toNanos(5);
 
   private final Clock clock;
-  private final WallClock wallClock;
+  private final GroupClock groupClock;
   private final RepeatedCommand failureRecord;
   private final Statuses statuses;
   private final RepeatedCommand report;
@@ -62,9 +62,9 @@ final class ModuleFaultPolicy {
 
   private boolean isResignationDue;
 
-  ModuleFaultPolicy(ModuleContext context) {
+  ModuleFaultPolicy(ModuleContext context, GroupClock groupClock) {
     this.clock = context.require(Clock.SERVICE);
-    this.wallClock = context.require(WallClock.SERVICE);
+    this.groupClock = groupClock;
     this.failureRecord = new RepeatedCommand(context);
     this.statuses = context.require(Statuses.SERVICE);
     this.report = new RepeatedCommand(context);
@@ -136,7 +136,7 @@ final class ModuleFaultPolicy {
     if (installation.lastFailure().isEmpty()
         || (isStopped && findRecentFailure(installation, RENEWAL_INTERVAL_MICROS).isEmpty())) {
       var failure =
-          new Installation.LocalFailure(faults.firstEntry().getKey(), wallClock.getEpochMicros());
+          new Installation.LocalFailure(faults.firstEntry().getKey(), groupClock.estimateMicros());
       failureRecord.submit(new Command.RecordLocalFailure(installation.installationId(), failure));
     }
   }
@@ -166,7 +166,7 @@ final class ModuleFaultPolicy {
       Installation installation, long maxAgeMicros) {
     return installation
         .lastFailure()
-        .filter(failure -> wallClock.getEpochMicros() - failure.epochMicros() < maxAgeMicros);
+        .filter(failure -> groupClock.estimateMicros() - failure.epochMicros() < maxAgeMicros);
   }
 
   /** Returns the voters on which a module is stopped, unless too few others could take roles. */

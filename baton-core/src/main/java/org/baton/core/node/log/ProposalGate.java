@@ -5,13 +5,18 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import org.baton.core.block.Block;
 import org.baton.core.service.GroupLog;
+import org.baton.core.service.Lanes;
 import org.baton.core.service.SlotExchange;
 import org.baton.core.slot.EndorsedRuns;
 import org.baton.core.slot.RunSequence;
 import org.baton.core.slot.Slot;
 import org.baton.core.state.Command;
 import org.baton.core.timing.GroupClock;
+import org.baton.spi.service.BlockId;
+import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ProposalGate {
   private final CommandPool commands;
   private final OrderingLimit limit;
+  private final Lanes lanes;
   private final GroupClock clock;
 
   private final SlotExchange.Events exchangeEvents;
@@ -39,12 +45,14 @@ final class ProposalGate {
   ProposalGate(
       CommandPool commands,
       OrderingLimit limit,
+      Lanes lanes,
       GroupClock clock,
       SlotExchange.Events exchangeEvents,
       GroupLog.Events logEvents) {
 
     this.commands = commands;
     this.limit = limit;
+    this.lanes = lanes;
     this.clock = clock;
     this.exchangeEvents = exchangeEvents;
     this.logEvents = logEvents;
@@ -94,11 +102,13 @@ final class ProposalGate {
     RunSequence sequence =
         awaitsEpochCommand(replica) ? RunSequence.EMPTY : limit.takeRuns(runs, replica.getLog());
     List<Command> pending = commands.toList();
-    boolean needsTime =
-        !sequence.cut().lastBlocks().isEmpty() || pending.contains(new Command.Tick());
     // A reading binds all later ones. So a lone clock is read only once an application needs the
     // time, which it does not get at level 1.
-    boolean hasTime = replica.getRoster().getLevel() >= 2 && (needsTime || clock.hasSecondClock());
+    boolean hasTime =
+        replica.getRoster().getLevel() >= 2
+            && (clock.hasSecondClock()
+                || mayHaveMessages(sequence.cut())
+                || pending.contains(new Command.Tick()));
     long timeMicros = hasTime ? clock.readMicros() : 0;
     Slot slot = replica.propose(sequence, pending, timeMicros);
     for (Command command : slot.commands()) {
@@ -107,6 +117,24 @@ final class ProposalGate {
       }
     }
     return slot;
+  }
+
+  /** The probes of a trial must not start the group time. They have the sequence 0. */
+  private boolean mayHaveMessages(Cut cut) {
+    if (clock.hasStarted()) {
+      return !cut.lastBlocks().isEmpty();
+    }
+    for (BlockId last : cut.lastBlocks()) {
+      long orderedPosition = lanes.getOrderedPosition(last.writerId());
+      for (long sequence = last.sequence(); sequence > orderedPosition; sequence--) {
+        Block block = lanes.getBlock(new BlockId(last.writerId(), sequence));
+        if (IntStream.range(0, block.getRunCount())
+            .anyMatch(it -> block.getFirstSequence(it) > 0)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean hasRuns(Replica replica) {

@@ -83,7 +83,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     this.commands = new CommandPool(clock);
     this.orderingLimit = new OrderingLimit(lanes);
     this.gate =
-        new ProposalGate(commands, orderingLimit, local.groupClock(), exchangeEvents, logEvents);
+        new ProposalGate(
+            commands, orderingLimit, lanes, local.groupClock(), exchangeEvents, logEvents);
     this.repair = new LogRepair(context, local, this::getReplica, this::onRepairRequest);
     this.election =
         new Election(
