@@ -8,7 +8,8 @@ import java.util.Optional;
  *
  * @param generation the last generation that any answering member knows
  * @param voters the members of the last view, and of any view that was prepared to follow it
- * @param missingVoters those of them for which no intact data directory has answered
+ * @param missingVoters those of them for which no intact data directory has answered. In a view of
+ *     over 16, only {@code longestArchive} asks all of them.
  * @param missingArchives the archive members for which no intact archive has answered, and the
  *     former ones too if the history is incomplete without them
  * @param longestArchive the answering member that restarts the group, if any has a snapshot

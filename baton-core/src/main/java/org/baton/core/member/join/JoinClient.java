@@ -40,6 +40,9 @@ public final class JoinClient {
   private static final int RETRIES_PER_WARNING = 50;
   private static final int MAX_DESCRIBED_ADDRESSES = 8;
 
+  /** The leader admits only the joiners that have applied within the last second. */
+  private static final long MAX_APPLICATION_INTERVAL_NANOS = 4 * RETRY_NANOS;
+
   /** Covers a handshake and the transport's backoff, after which a seed repeats its refusal. */
   private static final long REFUSAL_DELAY_NANOS = SECONDS.toNanos(2);
 
@@ -53,6 +56,7 @@ public final class JoinClient {
   private final SeedAddresses seeds;
   private final GroupSelection group;
   private final FoundingAcceptor acceptor;
+  private final RequestThrottle<NodeChoice> throttle = new RequestThrottle<>();
   private final SequencedSet<String> untriedAddresses = new LinkedHashSet<>();
   private final Set<String> skippedAddresses = new HashSet<>();
 
@@ -66,6 +70,9 @@ public final class JoinClient {
   private @Nullable Founder founder;
   private long lastAnswerNanos;
   private long groupAnswerNanos = Long.MIN_VALUE;
+  private PollTiming timing = PollTiming.compute(0, 0);
+  private long leaderAnswerNanos = Long.MIN_VALUE / 2;
+  private long seedNanos = Long.MIN_VALUE / 2;
   private long selectionEpoch;
   private long minCreationNanos = Long.MIN_VALUE;
   private int retryCount;
@@ -149,8 +156,24 @@ public final class JoinClient {
     return group.acceptRestart(source, groupId, applying && !hasUsedDirectory);
   }
 
-  /** Also asks {@code member}, once. No leader admits a joiner that names no node. */
-  public void applyTo(Peer member) {
+  /** Slows the applications down, because a whole group of the size of {@code next} may apply. */
+  public void setTiming(PollTiming next) {
+    timing = next;
+  }
+
+  /** Asks {@code member}, unless an application to it is outstanding or was just answered. */
+  public void applyIfDue(Peer member) {
+    var capped =
+        new PollTiming(
+            Math.min(timing.intervalNanos(), MAX_APPLICATION_INTERVAL_NANOS), timing.expiryNanos());
+    throttle.removeExpired(capped, clock.getNanos());
+    if (throttle.tryAcquire(member, node.getChoice(), capped, clock.getNanos())) {
+      applyTo(member);
+    }
+  }
+
+  /** No leader admits a joiner that names no node. */
+  private void applyTo(Peer member) {
     NodeChoice choice = node.getChoice();
     channel.send(
         member,
@@ -171,9 +194,11 @@ public final class JoinClient {
     node.selectNode(0);
   }
 
+  /** The leader does not answer a learner, which must leave a failed node before its eviction. */
   void onChoiceChanged() {
     if (applying && redirect != null) {
-      applyTo(redirect.leader());
+      throttle.recordAnswer(redirect.leader(), clock.getNanos());
+      applyIfDue(redirect.leader());
     }
   }
 
@@ -216,12 +241,18 @@ public final class JoinClient {
         if (next.isFounding()) {
           founderAddresses.add(next.leader().address());
         }
+        throttle.recordAnswer(source, clock.getNanos());
+        if (source.equals(next.leader())) {
+          leaderAnswerNanos = clock.getNanos();
+        }
         if (redirect == null || !redirect.leader().equals(next.leader())) {
           // The new leader may belong to a generation that restarted at a lower epoch.
           selectionEpoch = 0;
-          applyTo(next.leader());
         }
         redirect = next;
+        if (applying) {
+          applyIfDue(next.leader());
+        }
       }
       case AdmissionMessage.SelectNode(long epoch, long nodeId) -> {
         if (applying && group.isSelected(source) && epoch >= selectionEpoch) {
@@ -300,11 +331,14 @@ public final class JoinClient {
       return;
     }
     retryTimer.schedule(RETRY_NANOS);
-    applyToNextSeed();
+    if (isSeedDue()) {
+      seedNanos = clock.getNanos();
+      applyToNextSeed();
+    }
     if (redirect != null) {
-      applyTo(redirect.leader());
+      applyIfDue(redirect.leader());
       if (unansweredNanos > SEARCH_DELAY_NANOS && !redirect.voters().isEmpty()) {
-        applyTo(redirect.voters().get(retryCount % redirect.voters().size()));
+        applyIfDue(redirect.voters().get(retryCount % redirect.voters().size()));
       }
     }
     if (++retryCount % RETRIES_PER_WARNING == 0) {
@@ -357,6 +391,16 @@ public final class JoinClient {
     return String.join("; ", causes);
   }
 
+  /** A leader that answers may have been deposed, so the search continues, but slowly. */
+  private boolean isSeedDue() {
+    long nowNanos = clock.getNanos();
+    long intervalNanos =
+        nowNanos - leaderAnswerNanos < timing.expiryNanos()
+            ? Math.max(timing.intervalNanos(), SEARCH_DELAY_NANOS)
+            : timing.intervalNanos();
+    return intervalNanos <= RETRY_NANOS || nowNanos - seedNanos >= intervalNanos;
+  }
+
   /** Asks one address, so that a name for all members does not connect each to every other. */
   private void applyToNextSeed() {
     List<String> names = seeds.getSeeds();
@@ -382,6 +426,7 @@ public final class JoinClient {
   /** Moves on at once when {@code address} first turns out to be of no use. */
   private void skipAddress(String address) {
     if (applying && skippedAddresses.add(address)) {
+      seedNanos = Long.MIN_VALUE / 2;
       retryTimer.schedule(0);
     }
   }
@@ -398,7 +443,8 @@ public final class JoinClient {
     refusalNanosByAddress.put(address, clock.getNanos());
     // A seed that has not repeated its refusal in two cycles through the seeds may have been
     // repaired.
-    long expiryNanos = REFUSAL_DELAY_NANOS + 2 * RETRY_NANOS * seeds.listAddresses().size();
+    long intervalNanos = Math.max(RETRY_NANOS, timing.intervalNanos());
+    long expiryNanos = REFUSAL_DELAY_NANOS + 2 * intervalNanos * seeds.listAddresses().size();
     refusalNanosByAddress.values().removeIf(nanos -> clock.getNanos() - nanos > expiryNanos);
     boolean haveAllRefused =
         seeds.listUnresolved().isEmpty()

@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.core.member.archive.RecordKeeper;
+import org.baton.core.member.join.PollTiming;
+import org.baton.core.member.join.RequestThrottle;
 import org.baton.core.member.restart.RestartMessage.Proposal;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.DurableView;
@@ -40,6 +42,8 @@ final class Candidacy {
   /** Limits the concurrent copies, because their source spools each file that it sends. */
   private static final int MAX_SUBSTITUTE_COUNT = 4;
 
+  private static final int MAX_BACKOFF_DOUBLING_COUNT = 6;
+
   /** A generation that this member may start. {@code record} is the highest that it knows. */
   record Decision(Restart restart, ArchiveReplay replay, ViewRecord record) {}
 
@@ -47,6 +51,12 @@ final class Candidacy {
   private final RecordKeeper records;
   private final HistoryCopier copier;
   private final Channel<RestartMessage> channel;
+
+  /** A status that follows a proposal or a stop counts as its answer. */
+  private final RequestThrottle<RestartStatus> throttle = new RequestThrottle<>();
+
+  private int lostBallotCount;
+  private long nextBallotNanos = Long.MIN_VALUE;
   private MemberRecord.@Nullable Ballot ballot;
   private @Nullable Proposal proposal;
   private OptionalLong quorumNanos = OptionalLong.empty();
@@ -70,6 +80,10 @@ final class Candidacy {
 
   Optional<String> getUnmetRequirement() {
     return unmetRequirement;
+  }
+
+  void recordStatus(Peer source, long nowNanos) {
+    throttle.recordAnswer(source, nowNanos);
   }
 
   void force(long nowNanos) {
@@ -107,14 +121,16 @@ final class Candidacy {
       proposal = null;
     }
     if (proposal != null) {
-      return advanceProposal(proposal, table);
+      return advanceProposal(proposal, table, nowNanos);
     }
     if (!isRestartDue(answering, nowNanos) && forcedNanos.isEmpty()) {
       return Optional.empty();
     }
-    channel.send(table.listMembers(RestartStatus::isStalled), new RestartMessage.Stop());
-    MemberRecord.Ballot own = raiseBallot(table);
-    if (getBallot().isEmpty()) {
+    sendThrottled(
+        table.selectEntries(RestartStatus::isStalled), new RestartMessage.Stop(), table, nowNanos);
+    updateBallot(table, nowNanos);
+    MemberRecord.Ballot own = getBallot().orElse(null);
+    if (own == null) {
       return Optional.empty();
     }
     RestartQuorum fenced =
@@ -123,13 +139,17 @@ final class Candidacy {
     if (unmetByPromises.isEmpty() && !hasProposalTimedOut) {
       proposalNanos = nowNanos;
       proposal = createProposal(table, own);
-      return advanceProposal(proposal, table);
+      return advanceProposal(proposal, table, nowNanos);
     }
-    unmetRequirement = unmetRequirement.or(() -> unmetByPromises);
+    List<Peer> pending = table.listMembers(fenced.hasAnswered().negate());
+    if (unmetRequirement.isEmpty() && unmetByPromises.isPresent()) {
+      unmetRequirement =
+          Optional.of("the restart is not yet promised by " + RestartQuorum.formatNames(pending));
+    }
     boolean isForceDue =
         forcedNanos.isPresent()
             && nowNanos - forcedNanos.getAsLong() >= GRACE_NANOS
-            && table.listMembers(fenced.hasAnswered().negate()).isEmpty();
+            && pending.isEmpty();
     return isForceDue ? advanceForcedRestart(own, fenced) : Optional.empty();
   }
 
@@ -159,7 +179,8 @@ final class Candidacy {
   }
 
   /** Starts again with a new ballot if the end of the available history has changed. */
-  private Optional<Decision> advanceProposal(Proposal original, RestartStatusTable table) {
+  private Optional<Decision> advanceProposal(
+      Proposal original, RestartStatusTable table, long nowNanos) {
     ViewRecord record = original.record();
     long generation = record.version().generation();
     ArchivePosition end = original.history().end();
@@ -171,8 +192,7 @@ final class Candidacy {
                     it.generation().equals(original.history().generation()) && it.end().equals(end))
             .orElse(null);
     if (history == null || table.getFencedGeneration() > generation) {
-      ballot = null;
-      proposal = null;
+      abandonBallot(table, nowNanos);
       return Optional.empty();
     }
     Proposal current =
@@ -181,7 +201,7 @@ final class Candidacy {
             history,
             new DirectoryMatching(table).assignIds(record),
             selectSubstitutes(original, history, table));
-    channel.send(selectRecipients(current, table), current);
+    sendThrottled(selectRecipients(current, table), current, table, nowNanos);
     acceptProposal(current);
 
     List<List<Long>> accepting = table.listDirectories(it -> it.hasRecorded(record));
@@ -228,7 +248,8 @@ final class Candidacy {
   }
 
   /** Asks for no copy if the others suffice, because it uses the space for the next snapshot. */
-  private List<Peer> selectRecipients(Proposal current, RestartStatusTable table) {
+  private Stream<RestartStatusTable.Entry> selectRecipients(
+      Proposal current, RestartStatusTable table) {
     Predicate<RestartStatus> isReady =
         it ->
             !it.isStalled()
@@ -242,10 +263,26 @@ final class Candidacy {
             it ->
                 !it.status().hasRecorded(current.record())
                     || current.substituteIds().contains(it.member().id())
-                    || current.assignedIds().containsKey(it.member().id()))
-        .map(RestartStatusTable.Entry::member)
-        .filter(it -> !it.equals(self))
-        .toList();
+                    || current.assignedIds().containsKey(it.member().id()));
+  }
+
+  /** A recipient whose status has changed may be ready for its next step. */
+  private void sendThrottled(
+      Stream<RestartStatusTable.Entry> recipients,
+      RestartMessage message,
+      RestartStatusTable table,
+      long nowNanos) {
+    PollTiming timing = table.computeTiming();
+    throttle.removeExpired(timing, nowNanos);
+    List<Peer> destinations = new ArrayList<>();
+    for (RestartStatusTable.Entry entry : recipients.toList()) {
+      if (!entry.member().equals(self)
+          && throttle.tryAcquire(
+              entry.member(), entry.status().withoutConclusions(), timing, nowNanos)) {
+        destinations.add(entry.member());
+      }
+    }
+    channel.send(destinations, message);
   }
 
   private Optional<Decision> advanceForcedRestart(MemberRecord.Ballot own, RestartQuorum fenced) {
@@ -295,24 +332,40 @@ final class Candidacy {
   }
 
   /** Keeps the ballot unless another member has used its generation, or a later one. */
-  private MemberRecord.Ballot raiseBallot(RestartStatusTable table) {
+  private void updateBallot(RestartStatusTable table, long nowNanos) {
     MemberRecord.Ballot current = ballot;
     long fenced =
         Math.max(
             table.getFencedGeneration(), records.getLatest().orElseThrow().getFencedGeneration());
-    if (current != null
-        && fenced <= current.generation()
-        && table
-            .listMembers(
-                it -> it.getFencedGeneration() == current.generation() && !it.hasAnswered(current))
-            .isEmpty()
-        && table.getRecord().version().generation() < current.generation()) {
-      return current;
+    if (current != null) {
+      if (fenced <= current.generation()
+          && table
+              .listMembers(
+                  it ->
+                      it.getFencedGeneration() == current.generation() && !it.hasAnswered(current))
+              .isEmpty()
+          && table.getRecord().version().generation() < current.generation()) {
+        return;
+      }
+      abandonBallot(table, nowNanos);
     }
-    long forcedStep = Generation.MIN_FORCED_STEP + Math.floorMod(self.id(), FORCED_STEP_RANGE);
-    ballot =
-        new MemberRecord.Ballot(fenced + (forcedNanos.isPresent() ? forcedStep : 1), self.id());
-    records.promise(ballot);
-    return ballot;
+    if (nowNanos >= nextBallotNanos || forcedNanos.isPresent()) {
+      long forcedStep = Generation.MIN_FORCED_STEP + Math.floorMod(self.id(), FORCED_STEP_RANGE);
+      ballot =
+          new MemberRecord.Ballot(fenced + (forcedNanos.isPresent() ? forcedStep : 1), self.id());
+      records.promise(ballot);
+    }
+  }
+
+  /**
+   * From the second lost ballot on, the next one waits, so that one of two candidates that do not
+   * hear each other can finish. The member's id serves as the jitter.
+   */
+  private void abandonBallot(RestartStatusTable table, long nowNanos) {
+    long factor = (1L << Math.min(lostBallotCount++, MAX_BACKOFF_DOUBLING_COUNT)) - 1;
+    long backoffNanos = factor * table.computeTiming().intervalNanos();
+    nextBallotNanos = nowNanos + backoffNanos + Math.floorMod(self.id(), backoffNanos + 1);
+    ballot = null;
+    proposal = null;
   }
 }

@@ -13,8 +13,8 @@ import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
 
 /**
- * Chooses whom to ask in each round. In a large group only the candidate asks everyone, which keeps
- * the number of connections linear.
+ * Chooses whom to ask. In a large group only the candidate or founder asks everyone, and the others
+ * ask the archive members, which keeps the number of connections linear.
  */
 final class Contacts {
   private static final int MAX_FULL_MESH_SIZE = 16;
@@ -29,6 +29,9 @@ final class Contacts {
 
   private Optional<Peer> pollSource = Optional.empty();
   private int roundCount;
+  private int searchCount;
+  private long nextSearchNanos = Long.MIN_VALUE;
+  private boolean asksEveryone = true;
 
   Contacts(LocalMember local) {
     this.self = local.self();
@@ -39,8 +42,13 @@ final class Contacts {
             local.config().seeds().stream().filter(it -> !learnedAddresses.contains(it)).toList());
   }
 
-  /** Returns the addresses to ask in this round. */
-  Set<String> selectNext(RestartStatusTable table, boolean everyone) {
+  /** Tells whether the last selection had every known address. */
+  boolean asksEveryone() {
+    return asksEveryone;
+  }
+
+  /** Returns the addresses that may be asked in this round. */
+  Set<String> selectNext(RestartStatusTable table, boolean everyone, long nowNanos) {
     startRound();
     ViewRecord record = table.getRecord();
     Set<String> known = new LinkedHashSet<>(listSilentAddresses(table));
@@ -49,13 +57,17 @@ final class Contacts {
         .flatMap(List::stream)
         .forEach(member -> known.add(member.address()));
 
+    // Connections open in this order, and a restart needs the archive members most.
     Set<String> selected = new LinkedHashSet<>();
-    if (everyone || known.size() <= MAX_FULL_MESH_SIZE) {
-      selected.addAll(known);
-    } else {
-      selected.add(List.copyOf(known).get(roundCount % known.size()));
-    }
     record.listArchiveMembers().forEach(member -> selected.add(member.address()));
+    asksEveryone = everyone || known.size() <= MAX_FULL_MESH_SIZE;
+    if (asksEveryone) {
+      selected.addAll(known);
+    } else if (nowNanos >= nextSearchNanos && !table.hasCoordinator()) {
+      // The record may be outdated. Each member starts at another address.
+      nextSearchNanos = nowNanos + table.computeTiming().intervalNanos();
+      selected.add(List.copyOf(known).get(Math.floorMod(self.id() + searchCount++, known.size())));
+    }
     table.listReferrals().forEach(member -> selected.add(member.address()));
     pollSource.ifPresent(member -> selected.add(member.address()));
     selected.remove(self.address());

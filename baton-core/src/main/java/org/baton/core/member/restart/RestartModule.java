@@ -16,12 +16,15 @@ import org.baton.api.PendingRestart;
 import org.baton.core.member.archive.ArchiveModule;
 import org.baton.core.member.archive.RecordKeeper;
 import org.baton.core.member.join.Admission;
+import org.baton.core.member.join.PollTiming;
+import org.baton.core.member.join.RequestThrottle;
 import org.baton.core.member.join.SeedAddresses;
 import org.baton.core.member.join.StartMode;
 import org.baton.core.member.restart.RestartStatus.Phase;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.member.transfer.StateTransfer;
 import org.baton.core.state.Durability;
+import org.baton.core.state.DurableView;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.storage.record.MemberRecord;
@@ -56,6 +59,9 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private record ForceRequest(
       long reportedIndex, Runnable onFounding, Consumer<String> onRefused) {}
 
+  /** The parts of an inquiry that its receiver must learn without delay. */
+  private record InquiryVersion(RestartStatus status, Optional<MemberRecord.Ballot> ballot) {}
+
   private final Peer self;
   private final Startup startup;
   private final Admission admission;
@@ -69,6 +75,9 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private final Contacts contacts;
   private final Candidacy candidacy;
   private final HistoryCopier copier;
+  private final RequestThrottle<InquiryVersion> throttle = new RequestThrottle<>();
+  private List<Peer> voters = List.of();
+  private boolean isAttemptAlive = true;
   private @Nullable RestartStatusTable statuses;
   private @Nullable Durability durability;
   private @Nullable ForceRequest forceRequest;
@@ -172,9 +181,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
           node.getStatus().archiveMembers());
     }
     Optional<PendingRestart> pending =
-        Optional.ofNullable(statuses)
-            .filter(it -> it.findActive().isEmpty())
-            .map(it -> createQuorum(it).summarize());
+        Optional.ofNullable(statuses).filter(it -> it.findActive().isEmpty()).map(this::summarize);
     return new ArchiveStatus(
         entered ? 1 : 0, List.of(), 0, startup.getReplayedRestart(), pending, List.of());
   }
@@ -182,6 +189,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   @Override
   public void onState(GroupState state, Roster roster) {
     durability = state.durability().orElse(null);
+    voters = state.membership().voters();
     if (!entered && durability != null) {
       withdraw("it has joined a running group");
       copier.close();
@@ -192,9 +200,29 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
 
   private Phase getPhase() {
     if (entered) {
-      return node.hasMajority() ? Phase.RUNNING : Phase.STALLED;
+      boolean isProvisional = durability != null && !durability.established();
+      return node.hasMajority() || (isProvisional && isAttemptAlive)
+          ? Phase.RUNNING
+          : Phase.STALLED;
     }
     return replaying ? Phase.REPLAYING : Phase.WAITING;
+  }
+
+  /**
+   * Tells whether a provisional generation without a lease is only slow. Its founder asks everyone,
+   * and so decides for the others.
+   */
+  private boolean hasLiveAttempt(Durability provisional, RestartStatusTable table) {
+    Set<Long> enteredIds =
+        DurableView.collectIds(table.listMembers(it -> it.phase() != Phase.WAITING));
+    long founderId = provisional.identifyGeneration().founderId();
+    return founderId == self.id()
+        ? DurableView.hasMajority(voters, enteredIds)
+        : enteredIds.contains(founderId);
+  }
+
+  private PendingRestart summarize(RestartStatusTable table) {
+    return createQuorum(table).summarize(contacts.asksEveryone());
   }
 
   /** The record of an abandoned forced restart would outrank those of the other members. */
@@ -276,6 +304,9 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     }
     table.removeExpired(clock.getNanos(), records.getSynced().orElseThrow().view());
     table.addStatus(self, createStatus(), clock.getNanos());
+    if (durability != null && !durability.established()) {
+      isAttemptAlive = hasLiveAttempt(durability, table);
+    }
     candidate = table.findCandidate().map(RestartStatusTable.Entry::member);
     boolean isCandidate = table.findActive().isEmpty() && candidate.equals(Optional.of(self));
     if (resigned) {
@@ -291,14 +322,16 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
 
   private void runWaiting(RestartStatusTable table, boolean isCandidate) {
     Peer active = table.findActive().orElse(null);
+    admission.getJoinClient().setTiming(table.computeTiming());
     if (active == null && forceRequest != null) {
       // A forced restart would continue the highest record, which may be the abandoned history's.
       createQuorum(table).findDivergence().ifPresent(this::withdraw);
     }
     if (active != null) {
       withdraw(active + " is in a running group");
-      if (!startup.isReplayAbandoned()) {
-        admission.getJoinClient().applyTo(active);
+      if (!startup.isReplayAbandoned()
+          && table.listMembers(it -> it.phase() == Phase.RUNNING).contains(active)) {
+        admission.getJoinClient().applyIfDue(active);
       }
     } else if (forceRequest != null && table.getLastIndex() < forceRequest.reportedIndex()) {
       withdraw("the archive with index " + forceRequest.reportedIndex() + " no longer answers");
@@ -316,10 +349,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
               .orElse("no member that has answered holds an archive"));
     }
     if (active == null && ++roundCount % ROUNDS_PER_WARNING == 0) {
-      LOG.warn(
-          "{} waits to restart the group: {}",
-          self,
-          createQuorum(table).summarize().unmetRequirement());
+      LOG.warn("{} waits to restart the group: {}", self, summarize(table).unmetRequirement());
       if (readFailed
           && forceRequest == null
           && roundCount >= ROUNDS_PER_READ_ATTEMPT
@@ -459,12 +489,20 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
 
   private void inquire(RestartStatusTable table, boolean everyone) {
     RestartStatus status = createStatus();
-    Set<String> addresses = contacts.selectNext(table, everyone);
+    var version = new InquiryVersion(status.withoutConclusions(), candidacy.getBallot());
+    PollTiming timing = table.computeTiming();
+    long nowNanos = clock.getNanos();
+    throttle.removeExpired(timing, nowNanos);
+    Set<String> addresses = contacts.selectNext(table, everyone, nowNanos);
     List<String> silentSeeds = contacts.listSilentAddresses(table);
     for (String address : addresses) {
       // A member that was heard is addressed by its id, which reuses its connection.
+      Peer destination = table.findMember(address).orElse(SeedAddresses.createDestination(address));
+      if (!throttle.tryAcquire(destination, version, timing, nowNanos)) {
+        continue;
+      }
       channel.send(
-          table.findMember(address).orElse(SeedAddresses.createDestination(address)),
+          destination,
           new RestartMessage.Inquiry(
               status,
               Optional.of(table.getRecord().version()),
@@ -494,6 +532,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     switch (message) {
       case RestartMessage.Inquiry inquiry -> answerInquiry(source, inquiry, table);
       case RestartMessage.Answer answer -> {
+        throttle.recordAnswer(source, clock.getNanos());
         records.dropCopiedIds(source);
         if (table != null && addStatus(table, source, answer.status())) {
           answer.record().ifPresent(table::addRecord);
@@ -540,6 +579,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     if (!table.addStatus(source, status, clock.getNanos())) {
       return false;
     }
+    candidacy.recordStatus(source, clock.getNanos());
     resignationCount = Math.max(resignationCount, status.resignationCount());
     return suitsGroup(source, status) && !yieldsTo(source, status);
   }

@@ -39,8 +39,11 @@ record RestartQuorum(
         .or(this::findMissingHistory);
   }
 
-  /** Prefers the candidate's unmet requirement, because only that member asks everyone. */
-  PendingRestart summarize() {
+  /**
+   * Prefers the candidate's unmet requirement. Unless {@code hasAskedEveryone}, a member without an
+   * answer may well be running.
+   */
+  PendingRestart summarize(boolean hasAskedEveryone) {
     ViewRecord record = table.getRecord();
     Optional<RestartStatusTable.Entry> candidate = table.findCandidate();
     return new PendingRestart(
@@ -52,8 +55,15 @@ record RestartQuorum(
         table.getLastIndex(),
         candidate
             .flatMap(it -> it.status().unmetRequirement())
-            .or(this::findUnmetRequirement)
+            .or(() -> hasAskedEveryone ? findUnmetRequirement() : describeCandidate(candidate))
             .orElse("enough data directories have answered, and have yet to agree"));
+  }
+
+  private Optional<String> describeCandidate(Optional<RestartStatusTable.Entry> candidate) {
+    return candidate
+        .map(it -> "the candidate " + it.member() + " is collecting the answers")
+        .or(this::findMissingArchives)
+        .or(this::findUnmetRequirement);
   }
 
   /** Includes the former archive members only if the history is incomplete without them. */

@@ -71,6 +71,21 @@ record RestartStatus(
     return phase == Phase.STALLED;
   }
 
+  /** Omits the sender's conclusions, which change with each answer that it receives. */
+  RestartStatus withoutConclusions() {
+    return new RestartStatus(
+        phase,
+        known,
+        recorded,
+        inventory,
+        copyFailed,
+        Optional.empty(),
+        Optional.empty(),
+        readFailed,
+        resignationCount,
+        isDiskSlow);
+  }
+
   List<Long> getMemberIds() {
     return recorded.map(Recorded::memberIds).orElse(List.of());
   }

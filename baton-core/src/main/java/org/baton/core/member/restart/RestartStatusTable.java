@@ -11,18 +11,16 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
+import org.baton.core.member.join.PollTiming;
 import org.baton.core.member.restart.Inventory.Extent;
 import org.baton.core.state.DurableView;
+import org.baton.core.state.Generation;
 import org.baton.core.state.Lineage;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.storage.record.MemberRecord;
-import org.baton.core.timing.TimingConfig;
 
 /** The recent statuses of the group's members, this one included, and their highest record. */
 final class RestartStatusTable {
-  /** Above the interval at which a stalled member inquires. */
-  private static final long EXPIRY_NANOS = TimingConfig.DEFAULT.getReportExpiryNanos();
-
   /** A status, and when its member was first and last heard. */
   record Entry(Peer member, RestartStatus status, long firstHeardNanos, long heardNanos) {
     /** Otherwise they may be successive processes on one data directory. */
@@ -62,12 +60,30 @@ final class RestartStatusTable {
 
   /** Also forgets a record that no directory holds any more, such as a reverted one. */
   void removeExpired(long nowNanos, ViewRecord ownRecord) {
-    entriesByAddress.values().removeIf(entry -> nowNanos - entry.heardNanos() > EXPIRY_NANOS);
+    long expiryNanos = computeTiming().expiryNanos();
+    entriesByAddress.values().removeIf(entry -> nowNanos - entry.heardNanos() > expiryNanos);
     if (selectEntries(_ -> true)
         .flatMap(it -> it.status().known().stream())
         .allMatch(it -> record.version().isAfter(it.version()))) {
       record = ownRecord.addWitness();
     }
+  }
+
+  PollTiming computeTiming() {
+    int memberCount = record.views().stream().mapToInt(it -> it.voters().size()).max().orElse(0);
+    return PollTiming.compute(memberCount, countFailedAttempts());
+  }
+
+  /** Each attempt since the last view has used a generation number, unless one was forced. */
+  private long countFailedAttempts() {
+    long fencedGeneration = getFencedGeneration();
+    long attemptCount =
+        record.views().stream()
+            .filter(view -> view.generation() > 0)
+            .mapToLong(view -> fencedGeneration - view.generation())
+            .max()
+            .orElse(0);
+    return attemptCount < Generation.MIN_FORCED_STEP ? Math.max(attemptCount - 1, 0) : 0;
   }
 
   Stream<Entry> selectEntries(Predicate<RestartStatus> condition) {
@@ -100,6 +116,13 @@ final class RestartStatusTable {
     long generation = record.version().generation();
     return listMembers(it -> it.isActive() && it.getFencedGeneration() >= generation).stream()
         .findFirst();
+  }
+
+  /** Tells whether a member runs a generation, or asks everyone as the candidate. */
+  boolean hasCoordinator() {
+    return findActive().isPresent()
+        || selectEntries(_ -> true)
+            .anyMatch(it -> it.status().candidate().equals(Optional.of(it.member())));
   }
 
   long getFencedGeneration() {
