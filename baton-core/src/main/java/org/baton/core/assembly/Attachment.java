@@ -1,5 +1,7 @@
 package org.baton.core.assembly;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +12,7 @@ import org.baton.core.member.attachment.DeliveryHooks;
 import org.baton.core.member.attachment.Follower;
 import org.baton.core.member.attachment.FollowerLinks;
 import org.baton.core.member.attachment.MemberPort;
+import org.baton.core.member.attachment.SilentNodePolicy;
 import org.baton.core.member.attachment.StallDetector;
 import org.baton.core.member.attachment.TakeoverTrigger;
 import org.baton.core.member.delivery.DeliveryQueue;
@@ -33,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  * Creates a node's memory or attaches to it, and routes between the member and its node. The
  * protocol thread uses it.
  *
- * <p>An applicant detaches from a node that turns out to be unusable. A member that has created a
- * node keeps it, because its id names that node.
+ * <p>An applicant detaches from a node that turns out to be unusable. It gives up a node that
+ * it has created only for another node of its host.
  */
 final class Attachment {
 
@@ -54,6 +57,7 @@ final class Attachment {
   private @Nullable EpochStart pendingEntry;
   private long selectedNodeId;
   private long announcedNodeId;
+  private boolean hasEnteredOwnNode;
 
   Attachment(
       LocalMember local,
@@ -86,13 +90,15 @@ final class Attachment {
   /** See {@link OwnNode#selectNode}. */
   void selectNode(long nodeId) {
     if (nodeId == selectedNodeId
-        || selectedNodeId == local.self().id()
+        || (selectedNodeId == local.self().id() && (nodeId == 0 || hasEnteredOwnNode))
         || consumer.hasEntered()
         || unusableNodeIds.contains(nodeId)) {
       return;
     }
+    delegation.abandonNode();
     detach();
     selectedNodeId = nodeId;
+    announcedNodeId = 0;
     if (nodeId != 0) {
       platform
           .getBackgroundExecutor()
@@ -113,6 +119,7 @@ final class Attachment {
   /** See {@link OwnNode#enter}. */
   void enter(EpochStart start) {
     pendingEntry = start;
+    hasEnteredOwnNode = true;
     selectNode(local.self().id());
     enterIfCreated();
   }
@@ -284,7 +291,7 @@ final class Attachment {
   }
 
   private void onNodeSilent(NodeMemory silent) {
-    if (silent.equals(memory) && !consumer.hasEntered()) {
+    if (silent.equals(memory) && !consumer.hasEntered() && SilentNodePolicy.shouldLeave(silent, requireNonNull(follower).getIdleNanos(), getChoice().nodeId() != 0)) {
       abandonNode();
     }
   }

@@ -56,6 +56,12 @@ final class Delegation {
     startTerm(memory, requireNonNull(memory.tryTakeOver(0)), follower);
   }
 
+  /** Undoes {@link #createNode}, for a node that has not entered the group. */
+  void abandonNode() {
+    close();
+    formerTerms.clear();
+  }
+
   /** Deposes the holder of {@code expectedTerm}, unless that term has ended. */
   void takeOver(NodeMemory memory, Follower follower, long expectedTerm) {
     long startNanos = local.platform().nanoTime();

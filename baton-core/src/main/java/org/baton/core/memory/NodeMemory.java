@@ -133,14 +133,18 @@ public final class NodeMemory implements AutoCloseable {
     return false;
   }
 
-  /** Returns null if the member never attached, or if it is gone and its slot was reused. */
+  /**
+   * Returns null if the member never attached, or if it is gone and its slot was reused. A member
+   * that has attached twice also has a dead slot, and the result is the other one.
+   */
   public @Nullable MemberSlot findMember(long memberId) {
+    MemberSlot found = null;
     for (MemberSlot slot : listMembers()) {
-      if (slot.getMemberId() == memberId) {
-        return slot;
+      if (slot.getMemberId() == memberId && (found == null || slot.isAlive())) {
+        found = slot;
       }
     }
-    return null;
+    return found;
   }
 
   /**

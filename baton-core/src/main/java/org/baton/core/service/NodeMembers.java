@@ -2,6 +2,7 @@ package org.baton.core.service;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.baton.core.block.SealedRun;
 import org.baton.core.slot.Position;
 import org.baton.core.state.Membership;
@@ -37,6 +38,12 @@ public interface NodeMembers {
 
   /** Tells whether a member is known to have terminated or crashed. */
   boolean hasExited(long memberId);
+
+  /**
+   * Returns how long a learner has been in this node without having been found attached to it. It
+   * counts as exited here, but may be applying for another node.
+   */
+  OptionalLong findDetachedNanos(long memberId);
 
   /**
    * Returns the last slot that the delegate has consumed. Followers pin their blocks in the log.

@@ -1,5 +1,6 @@
 package org.baton.core.service;
 
+import java.util.List;
 import java.util.Map;
 import org.baton.api.Peer;
 import org.baton.core.latency.RecentLatency;
@@ -24,8 +25,8 @@ public sealed interface NodeRequest {
   /** The member's latencies in the last few seconds. */
   record ReportLatencies(Map<Stage, RecentLatency> latencies) implements NodeRequest {}
 
-  /** A joiner has applied to a member of the leading node. */
-  record Admit(Joiner joiner) implements NodeRequest {}
+  /** A joiner has applied to a member of the leading node. See {@link NodeChoice}. */
+  record Admit(Joiner joiner, @Since(3) List<Long> unusableNodeIds) implements NodeRequest {}
 
   /** The delegate of another node has mistaken this member for its node's delegate. */
   record Redirect(DelegateAddress sender) implements NodeRequest {}

@@ -80,7 +80,7 @@ public final class Follower {
 
   // Confined to the node thread.
   private long polledPosition;
-  private long idleNanos;
+  private volatile long idleNanos;
   private long pollNanos;
   private long signalNanos;
 
@@ -126,6 +126,11 @@ public final class Follower {
     return hasReadStream;
   }
 
+  /** Returns how long this member has polled the log without finding a record. Thread-safe. */
+  public long getIdleNanos() {
+    return idleNanos;
+  }
+
   public LogPins getPins() {
     return pins;
   }
@@ -141,7 +146,7 @@ public final class Follower {
             : idleNanos + Math.min(pollNanos - previousNanos, POLL_INTERVAL_NANOS);
     polledPosition = readPosition;
     if (!suspended
-        && idleNanos > TimingConfig.DEFAULT.getMaxHealthySilenceNanos()
+        && idleNanos > SilentNodePolicy.MIN_IDLE_NANOS
         && !consumer.hasEntered()) {
       platform.getProtocolExecutor().execute(onNodeSilent);
     }

@@ -183,42 +183,36 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
 
   /** A joiner is admitted only once it has created its node, or is reading its log. */
   private void assignNode(Joiner applicant, NodeChoice choice, Membership current) {
-    if (applicant.createsNode() || current.findNode(choice.nodeId()).isPresent()) {
-      joiners.add(applicant);
-      node.submit(new NodeRequest.Admit(applicant));
+    Optional<Node> usable =
+        PendingJoiners.findUsableNode(applicant.member(), choice.unusableNodeIds(), current);
+    boolean isRedundant = usable.isPresent() && PendingJoiners.canAbandonNode(applicant);
+    if ((applicant.createsNode() && !isRedundant) || current.findNode(choice.nodeId()).isPresent()) {
+      joiners.add(applicant, choice.unusableNodeIds());
+      node.submit(new NodeRequest.Admit(applicant, choice.unusableNodeIds()));
     } else {
+      long nodeId = usable.map(Node::id).orElseGet(() -> selectCreator(applicant, choice));
       channel.send(
           applicant.member(),
-          new AdmissionMessage.SelectNode(current.epoch(), selectNode(applicant, choice, current)));
+          new AdmissionMessage.SelectNode(current.epoch(), nodeId, choice.nodeId()));
     }
   }
 
-  /** Returns 0 while another joiner of the same host is creating a node. */
-  private long selectNode(Joiner applicant, NodeChoice choice, Membership current) {
+  /** Returns the applicant's id, or 0 while another joiner of its host is creating a node. */
+  private long selectCreator(Joiner applicant, NodeChoice choice) {
     Peer joiner = applicant.member();
-    for (Node candidate : current.nodes().reversed()) {
-      if (sharesMemory(joiner, candidate.delegate())
-          && !choice.unusableNodeIds().contains(candidate.id())) {
-        return candidate.id();
-      }
-    }
     Peer creator =
         joiners
             .streamJoiners()
             .filter(Joiner::createsNode)
             .map(Joiner::member)
-            .filter(other -> sharesMemory(joiner, other))
+            .filter(other -> PendingJoiners.sharesMemory(joiner, other))
             .findFirst()
             .orElse(joiner);
     if (!creator.equals(joiner)) {
       return 0;
     }
-    joiners.add(new Joiner(joiner, joiner.id(), applicant.release()));
+    joiners.add(new Joiner(joiner, joiner.id(), applicant.release()), choice.unusableNodeIds());
     return joiner.id();
-  }
-
-  private static boolean sharesMemory(Peer first, Peer second) {
-    return first.sharedMemoryId() == second.sharedMemoryId() && first.host().equals(second.host());
   }
 
   private void sendRedirect(Peer joiner, Membership current) {

@@ -57,6 +57,10 @@ sealed interface AdmissionMessage {
   /** The sender knows of no history, and has synced {@code record}. */
   record FoundingReply(String address, FoundingRecord record) implements AdmissionMessage {}
 
-  /** The leader's answer to a joiner without a suitable node. See {@link OwnNode#selectNode}. */
-  record SelectNode(long epoch, long nodeId) implements AdmissionMessage {}
+  /**
+   * The leader's answer to a joiner without a suitable node. See {@link OwnNode#selectNode}.
+   *
+   * @param rejectedNodeId the node that the application has named, or 0
+   */
+  record SelectNode(long epoch, long nodeId, @Since(3) long rejectedNodeId) implements AdmissionMessage {}
 }

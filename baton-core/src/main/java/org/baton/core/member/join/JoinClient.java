@@ -254,8 +254,9 @@ public final class JoinClient {
           applyIfDue(next.leader());
         }
       }
-      case AdmissionMessage.SelectNode(long epoch, long nodeId) -> {
-        if (applying && group.isSelected(source) && epoch >= selectionEpoch) {
+      case AdmissionMessage.SelectNode(long epoch, long nodeId, long rejectedNodeId) -> {
+        // An answer to an earlier application must not undo a choice that may be admitted already.
+        if (applying && group.isSelected(source) && epoch >= selectionEpoch && rejectedNodeId == node.getChoice().nodeId()) {
           selectionEpoch = epoch;
           selectNode(nodeId);
         }

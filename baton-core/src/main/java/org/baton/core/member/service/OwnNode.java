@@ -24,7 +24,7 @@ public interface OwnNode {
 
   /**
    * Prepares an applicant for its admission to a node: it creates the node if {@code nodeId} is its
-   * own id, and otherwise attaches to it. 0 detaches it.
+   * own id, and otherwise attaches to it. 0 detaches it, unless it has created the node.
    */
   void selectNode(long nodeId);
 

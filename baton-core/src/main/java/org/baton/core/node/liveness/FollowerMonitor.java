@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import org.baton.core.node.liveness.Heartbeat.RunningMember;
 import org.baton.core.service.NodeMembers;
@@ -54,7 +55,13 @@ final class FollowerMonitor {
     List<Removal> removals = new ArrayList<>();
     for (long memberId : members.listMemberIds()) {
       long silenceNanos = members.getSilenceNanos(memberId);
-      if (members.hasExited(memberId)) {
+      OptionalLong detachedNanos = members.findDetachedNanos(memberId);
+      if (detachedNanos.isPresent()) {
+        if (detachedNanos.getAsLong() >= TIMING.getProgressTimeoutNanos()) {
+          String reason = "it has left its node's shared memory, and has not applied for another node";
+          removals.add(new Removal(memberId, false, reason));
+        }
+      } else if (members.hasExited(memberId)) {
         removals.add(new Removal(memberId, false, "its process has exited"));
       } else if (silenceNanos >= timeoutNanos.applyAsLong(memberId) && hadTimeToRun(memberId)) {
         String reason = "silent to its node for " + NANOSECONDS.toMillis(silenceNanos) + " ms";

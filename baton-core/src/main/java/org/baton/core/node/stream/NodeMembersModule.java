@@ -4,11 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -62,6 +64,7 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
   private final NodeMembers.Events events;
   private final AcknowledgementCounter acknowledgements;
   private final Map<Long, FollowerEntry> followers = new LinkedHashMap<>();
+  private final Map<Long, Long> detachedSinceNanos = new HashMap<>();
   private List<Long> memberIds = List.of();
 
   public NodeMembersModule(
@@ -138,7 +141,7 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
     }
   }
 
-  /** A member attaches before it applies, so one without a slot has exited. */
+  /** A member attaches before it applies, and detaches only if it has not entered yet. */
   @Override
   public void onEpoch(EpochStart start) {
     Membership membership = start.state().membership();
@@ -151,9 +154,16 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
         .filter(slot -> !node.contains(slot.getMemberId()))
         .forEach(MemberSlot::markRemoved);
     followers.keySet().retainAll(followerIds);
-    for (MemberSlot slot : nodeLog.getMemory().listMembers()) {
-      if (followerIds.contains(slot.getMemberId())) {
-        followers.computeIfAbsent(slot.getMemberId(), _ -> new FollowerEntry(slot));
+    detachedSinceNanos.keySet().retainAll(followerIds);
+    for (long memberId : memberIds) {
+      if (followerIds.contains(memberId) && !followers.containsKey(memberId)) {
+        MemberSlot slot = nodeLog.getMemory().findMember(memberId);
+        if (!node.voterIds().contains(memberId) && (slot == null || !slot.isAlive())) {
+          detachedSinceNanos.putIfAbsent(memberId, local.platform().nanoTime());
+        } else if (slot != null) {
+          detachedSinceNanos.remove(memberId);
+          followers.put(memberId, new FollowerEntry(slot));
+        }
       }
     }
     List<MemberSlot> votingFollowers =
@@ -210,6 +220,12 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
   @Override
   public boolean hasExited(long memberId) {
     return getSilenceNanos(memberId) == Long.MAX_VALUE;
+  }
+
+  @Override
+  public OptionalLong findDetachedNanos(long memberId) {
+    Long sinceNanos = detachedSinceNanos.get(memberId);
+    return sinceNanos == null ? OptionalLong.empty() : OptionalLong.of(local.platform().nanoTime() - sinceNanos);
   }
 
   @Override

@@ -36,7 +36,7 @@ public final class ReportCodec {
         .array();
   }
 
-  MemberReport decode(long memberId, byte[] bytes) {
+  public MemberReport decode(long memberId, byte[] bytes) {
     if (!Arrays.equals(bytes, PROGRESS_BYTES, bytes.length, detailBytes, 0, detailBytes.length)) {
       detailBytes = Arrays.copyOfRange(bytes, PROGRESS_BYTES, bytes.length);
       details = DETAILS_CODEC.decode(detailBytes);

@@ -1,5 +1,6 @@
 package org.baton.core.node.view;
 
+import java.util.List;
 import java.util.Optional;
 import org.baton.core.node.failover.LeaderTask;
 import org.baton.core.service.Archives;
@@ -88,8 +89,8 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   }
 
   private void onRequest(NodeRequest request) {
-    if (request instanceof NodeRequest.Admit(Joiner joiner)) {
-      joiners.add(joiner);
+    if (request instanceof NodeRequest.Admit(Joiner joiner, List<Long> unusableNodeIds)) {
+      joiners.add(joiner, unusableNodeIds);
     } else if (request instanceof NodeRequest.ReportChanged) {
       departures.closeIfLastVoterLeaves();
     } else if (request instanceof NodeRequest.ApplyRemoval removal) {
