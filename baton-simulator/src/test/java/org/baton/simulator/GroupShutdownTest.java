@@ -191,7 +191,10 @@ final class GroupShutdownTest {
           long lastIndex = cluster.await(members.getFirst().shutDownGroup());
 
           cluster.getFaults().pause(followers.getFirst(), Duration.ofSeconds(1));
-          cluster.runFor(Duration.ofMillis(1700));
+          cluster.runFor(Duration.ofMillis(1400));
+          // The standby writes the log only if the laggard is still attached at the takeover.
+          cluster.getFaults().pause(laggard, Duration.ofMillis(200));
+          cluster.runFor(Duration.ofMillis(300));
           Scripts.setLogBytes(cluster, delegate, 2 << 20);
           awaitCondition(cluster, () -> cluster.listRunning().isEmpty(), TIMEOUT);
 

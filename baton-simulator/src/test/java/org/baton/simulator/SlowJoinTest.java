@@ -36,7 +36,9 @@ final class SlowJoinTest {
     assertOneNode(
         1,
         (cluster, joiners) -> {
-          cluster.getFaults().pause(awaitCreator(cluster, joiners), Duration.ofSeconds(pauseSeconds));
+          cluster
+              .getFaults()
+              .pause(awaitCreator(cluster, joiners), Duration.ofSeconds(pauseSeconds));
           if (changesLeader) {
             cluster.getFaults().pause(Scripts.getLeader(cluster), Duration.ofMillis(900));
           }
@@ -69,16 +71,24 @@ final class SlowJoinTest {
         (cluster, joiners) -> {
           Random random = new Random(seed);
           long endNanos = cluster.getWorld().getNanos() + Duration.ofSeconds(6).toNanos();
-          cluster.getWorld().getNetwork().setInterceptor(
-              frame -> {
-                if (Scripts.getChannelId(frame) != ChannelIds.ADMISSION || cluster.getWorld().getNanos() > endNanos) {
-                  return frame;
-                }
-                cluster.getMembers().stream()
-                    .filter(it -> it.getSelf().address().equals(frame.destination().address()))
-                    .forEach(it -> cluster.schedule(random.nextLong(3_000_000_000L), () -> it.getProcess().receive(frame)));
-                return random.nextInt(4) == 0 ? frame : Scripts.dropFrame(frame);
-              });
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setInterceptor(
+                  frame -> {
+                    if (Scripts.getChannelId(frame) != ChannelIds.ADMISSION
+                        || cluster.getWorld().getNanos() > endNanos) {
+                      return frame;
+                    }
+                    cluster.getMembers().stream()
+                        .filter(it -> it.getSelf().address().equals(frame.destination().address()))
+                        .forEach(
+                            it ->
+                                cluster.schedule(
+                                    random.nextLong(3_000_000_000L),
+                                    () -> it.getProcess().receive(frame)));
+                    return random.nextInt(4) == 0 ? frame : Scripts.dropFrame(frame);
+                  });
         });
   }
 
@@ -96,16 +106,20 @@ final class SlowJoinTest {
           SimulatedMember joiner = cluster.getFaults().restart(follower);
           AtomicBoolean hasNamedNode = new AtomicBoolean();
           AtomicBoolean isDropping = new AtomicBoolean();
-          cluster.getWorld().getNetwork().setInterceptor(
-              frame -> {
-                if (frame.source().getSelf().equals(joiner.getSelf()) && Scripts.getChannelId(frame) == ChannelIds.ADMISSION) {
-                  if (isDropping.get()) {
-                    return Scripts.dropFrame(frame);
-                  }
-                  hasNamedNode.set(namesNode(frame, delegate.getSelf().id()));
-                }
-                return frame;
-              });
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setInterceptor(
+                  frame -> {
+                    if (frame.source().getSelf().equals(joiner.getSelf())
+                        && Scripts.getChannelId(frame) == ChannelIds.ADMISSION) {
+                      if (isDropping.get()) {
+                        return Scripts.dropFrame(frame);
+                      }
+                      hasNamedNode.set(namesNode(frame, delegate.getSelf().id()));
+                    }
+                    return frame;
+                  });
           runEventsUntil(cluster, hasNamedNode::get);
 
           isDropping.set(true);
@@ -123,7 +137,8 @@ final class SlowJoinTest {
   }
 
   private static SimulatedMember awaitCreator(Cluster cluster, List<SimulatedMember> joiners) {
-    Predicate<SimulatedMember> hasCreatedNode = it -> cluster.getWorld().findNode(it.getSelf().id()).isPresent();
+    Predicate<SimulatedMember> hasCreatedNode =
+        it -> cluster.getWorld().findNode(it.getSelf().id()).isPresent();
     runEventsUntil(cluster, () -> joiners.stream().anyMatch(hasCreatedNode));
     return joiners.stream().filter(hasCreatedNode).findFirst().orElseThrow();
   }
@@ -150,7 +165,8 @@ final class SlowJoinTest {
           List<SimulatedMember> joiners = host.stream().map(cluster.getFaults()::restart).toList();
 
           faults.accept(cluster, joiners);
-          awaitCondition(cluster, () -> joiners.stream().allMatch(SimulatedMember::isActive), TIMEOUT);
+          awaitCondition(
+              cluster, () -> joiners.stream().allMatch(SimulatedMember::isActive), TIMEOUT);
 
           assertThat(joiners)
               .filteredOn(it -> it.getStatus().counters().get("is_delegate") == 1)

@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  * Creates a node's memory or attaches to it, and routes between the member and its node. The
  * protocol thread uses it.
  *
- * <p>An applicant detaches from a node that turns out to be unusable. It gives up a node that
- * it has created only for another node of its host.
+ * <p>An applicant detaches from a node that turns out to be unusable. It gives up a node that it
+ * has created only for another node of its host.
  */
 final class Attachment {
 
@@ -291,7 +291,10 @@ final class Attachment {
   }
 
   private void onNodeSilent(NodeMemory silent) {
-    if (silent.equals(memory) && !consumer.hasEntered() && SilentNodePolicy.shouldLeave(silent, requireNonNull(follower).getIdleNanos(), getChoice().nodeId() != 0)) {
+    if (silent.equals(memory)
+        && !consumer.hasEntered()
+        && SilentNodePolicy.shouldLeave(
+            silent, requireNonNull(follower).getIdleNanos(), getChoice().nodeId() != 0)) {
       abandonNode();
     }
   }

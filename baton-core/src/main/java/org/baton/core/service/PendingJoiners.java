@@ -60,7 +60,8 @@ public final class PendingJoiners {
   public static Optional<Node> findUsableNode(
       Peer joiner, List<Long> unusableNodeIds, Membership membership) {
     return membership.nodes().reversed().stream()
-        .filter(node -> sharesMemory(joiner, node.delegate()) && !unusableNodeIds.contains(node.id()))
+        .filter(
+            node -> sharesMemory(joiner, node.delegate()) && !unusableNodeIds.contains(node.id()))
         .findFirst();
   }
 
@@ -88,11 +89,13 @@ public final class PendingJoiners {
         && membership.findDeparture(member.id()).isEmpty();
   }
 
-  private static boolean isRedundantCreator(Entry entry, Membership membership, List<Joiner> admitted) {
+  private static boolean isRedundantCreator(
+      Entry entry, Membership membership, List<Joiner> admitted) {
     Peer member = entry.joiner().member();
     return canAbandonNode(entry.joiner())
         && (findUsableNode(member, entry.unusableNodeIds(), membership).isPresent()
-            || admitted.stream().anyMatch(it -> it.createsNode() && sharesMemory(member, it.member())));
+            || admitted.stream()
+                .anyMatch(it -> it.createsNode() && sharesMemory(member, it.member())));
   }
 
   /** Returns the joiners in the order of their first applications. */

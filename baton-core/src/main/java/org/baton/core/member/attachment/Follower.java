@@ -145,9 +145,7 @@ public final class Follower {
             ? 0
             : idleNanos + Math.min(pollNanos - previousNanos, POLL_INTERVAL_NANOS);
     polledPosition = readPosition;
-    if (!suspended
-        && idleNanos > SilentNodePolicy.MIN_IDLE_NANOS
-        && !consumer.hasEntered()) {
+    if (!suspended && idleNanos > SilentNodePolicy.MIN_IDLE_NANOS && !consumer.hasEntered()) {
       platform.getProtocolExecutor().execute(onNodeSilent);
     }
     publishReport(pollNanos);

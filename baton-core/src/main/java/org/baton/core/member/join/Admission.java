@@ -186,7 +186,8 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
     Optional<Node> usable =
         PendingJoiners.findUsableNode(applicant.member(), choice.unusableNodeIds(), current);
     boolean isRedundant = usable.isPresent() && PendingJoiners.canAbandonNode(applicant);
-    if ((applicant.createsNode() && !isRedundant) || current.findNode(choice.nodeId()).isPresent()) {
+    if ((applicant.createsNode() && !isRedundant)
+        || current.findNode(choice.nodeId()).isPresent()) {
       joiners.add(applicant, choice.unusableNodeIds());
       node.submit(new NodeRequest.Admit(applicant, choice.unusableNodeIds()));
     } else {

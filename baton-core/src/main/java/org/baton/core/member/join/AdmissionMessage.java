@@ -62,5 +62,6 @@ sealed interface AdmissionMessage {
    *
    * @param rejectedNodeId the node that the application has named, or 0
    */
-  record SelectNode(long epoch, long nodeId, @Since(3) long rejectedNodeId) implements AdmissionMessage {}
+  record SelectNode(long epoch, long nodeId, @Since(3) long rejectedNodeId)
+      implements AdmissionMessage {}
 }

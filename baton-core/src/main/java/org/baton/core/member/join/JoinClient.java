@@ -256,7 +256,10 @@ public final class JoinClient {
       }
       case AdmissionMessage.SelectNode(long epoch, long nodeId, long rejectedNodeId) -> {
         // An answer to an earlier application must not undo a choice that may be admitted already.
-        if (applying && group.isSelected(source) && epoch >= selectionEpoch && rejectedNodeId == node.getChoice().nodeId()) {
+        if (applying
+            && group.isSelected(source)
+            && epoch >= selectionEpoch
+            && rejectedNodeId == node.getChoice().nodeId()) {
           selectionEpoch = epoch;
           selectNode(nodeId);
         }

@@ -58,7 +58,8 @@ final class FollowerMonitor {
       OptionalLong detachedNanos = members.findDetachedNanos(memberId);
       if (detachedNanos.isPresent()) {
         if (detachedNanos.getAsLong() >= TIMING.getProgressTimeoutNanos()) {
-          String reason = "it has left its node's shared memory, and has not applied for another node";
+          String reason =
+              "it has left its node's shared memory, and has not applied for another node";
           removals.add(new Removal(memberId, false, reason));
         }
       } else if (members.hasExited(memberId)) {

@@ -225,7 +225,9 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
   @Override
   public OptionalLong findDetachedNanos(long memberId) {
     Long sinceNanos = detachedSinceNanos.get(memberId);
-    return sinceNanos == null ? OptionalLong.empty() : OptionalLong.of(local.platform().nanoTime() - sinceNanos);
+    return sinceNanos == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(local.platform().nanoTime() - sinceNanos);
   }
 
   @Override
