@@ -16,13 +16,16 @@ These were compared by reasoning about the quorums. Only the chosen ones were bu
 | | It keeps its position while the others are a working majority | Chosen. Both other hosts then sync each message |
 | The other hosts' disks are no working majority | Stop delivering | Rejected. No other host can hold an archive, and the manual promises a replacement after a second. `status` warns |
 | A drain that leaves two hosts | The host keeps its archive | The command could not tell a kept archive from one that is still moving, and would no longer mean that the host can stop. The leader does this only if hosts are lost after the drain |
-| | Two archives on each remaining host | A restart without one of those disks has two faulty archives, and needs a force |
+| | Two archives on each remaining host | Safe, but a rolling drain would then take a further snapshot for each host, and the loss of one more host would stall delivery |
 | | Refuse it | Chosen, as for three hosts of one member. Only the contacted member checks, because the replicated transition must stay that of level 2 |
 | The default on two hosts | 3 | One host always has a majority |
 | | 2 | Neither archive is safe to stop in a view of under five, which would block rolling upgrades |
 | | 4, if each host has two members | Chosen. Otherwise it stays 3, with the warning |
 
 An explicit `archive-members` is never changed, so an odd one on two hosts gets the warning.
+
+On real processes, the third host left instead of being drained. The other two got two archives each. One disk then hung for 0.7 s, all were killed, and the other disk was emptied:
+the group restarted by itself after index 2,159, and the subscriber had 2,156 (one run). A wrong guess was that two empty archives of four would need a force.
 
 ## What failed
 

@@ -20,6 +20,6 @@
 | C | `BATON_INVALID` precedes every change, and `BATON_CLOSED` is final | Unchanged |
 
 **Tests.** `NamedCallFailureTest` measures that a call allocates nothing after its enqueue, because a test cannot choose which allocation fails. Four of its tests failed before the fix, and so did
-`test_named_call_that_raises_has_no_effect_or_ends_the_connection`. No test makes `recordSent`, `swap`, `forceRestart`, `leave` or `readBarrier` itself fail.
+`test_named_call_that_raises_has_no_effect_or_ends_the_connection`. No test makes `recordSent`, `swap`, `forceRestart`, `leave` or `readBarrier` itself fail. The script that showed it holds, and so does its control (one run each).
 
 **Cost.** A refused named send allocates one unused future. Ctrl-C during a blocked named call of the Python client ends its connection.

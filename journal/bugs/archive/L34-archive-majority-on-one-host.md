@@ -9,7 +9,7 @@ The same happened when one of three hosts had a failed disk or left, and when `a
 
 **Fix.** [A limit for each host](../../decisions/archive-hosts.md), in `ArchiveHosts`. Such a drain is refused, and `baton status` warns where no placement meets the limit.
 
-**Tests.** `ArchiveHostsTest` of the simulator: its five scripts and two of its three random seeds failed before the fix. Every converged simulation now ends with the check `archive_hosts`.
+**Tests.** `ArchiveHostsTest` of the simulator: its five scripts and two of its three random seeds failed before the fix. Every converged simulation now ends with the check `archive_hosts`. The script that showed it gets the refusal, and its control holds. 150 seeds with archives and 2 to 4 members per host pass.
 
 **Cost.** Three hosts cannot be drained. Two hosts have four default archives, not three. While one of three hosts has no working disk, its archive stays failed, so the crash of another archive member delays delivery until that is replaced.
 The leader applies the rule, so a group at level 2 has it whenever an upgraded member leads. A member of 0.4.0 still submits such a drain: the drained host then keeps its archive, and the command times out.

@@ -13,6 +13,6 @@ does not resolve, is unreachable, refuses or does not answer, or else that the g
 The second group's members also offered checkpoints of the first, which were only logged. That stays: a second group now needs an operator's step, and after a deliberate new founding
 `restore` is the documented and correct answer to an old checkpoint.
 
-**Tests.** `FoundingTest.emptiedFounderAndItsEmptiedSeedFoundNoSecondGroup`, and `BUG_SEEDS_AUTHORIZE` in `model/founding.pml`.
+**Tests.** `FoundingTest.emptiedFounderAndItsEmptiedSeedFoundNoSecondGroup`, and `BUG_SEEDS_AUTHORIZE` in `model/founding.pml`. The script that showed it holds in both of its forms, and so do their controls (one run each).
 
 **Cost.** Every first start needs the step. A founder that stops before its first view needs it again.

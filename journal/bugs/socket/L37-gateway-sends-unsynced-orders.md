@@ -10,6 +10,6 @@ It never compared the group's last number with its log. The manual's Java sample
 **Fix.** Both sync before they send, and stop if the group is ahead of the log. The gateway also syncs the log's directory and what a killed predecessor wrote, and removes an incomplete last order.
 It works in batches of 5 ms, because a sync after each event would starve its event loop. The order book and the counters keep no log of orders, and the order book's checkpoint was already atomic.
 
-**Tests.** `test_gateway.py`, whose four tests failed before the fix, and `ApiGuideTest`.
+**Tests.** `test_gateway.py`, whose four tests failed before the fix, and `ApiGuideTest`. The script that showed it holds: the log had 1,501 orders before and after the power loss (one run).
 
 **Cost.** An order of the example waits up to 5 ms and one sync.
