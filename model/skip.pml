@@ -11,9 +11,10 @@
  *
  * majorityVotes     Each survivor can reach the last decided slot, from the other survivors alone.
  * stateSurvives     One of them can do so without a gap, so it delivers every accepted message. This is
- *                   not checked with FULL_LOG, where only the archives' disks are certain to have them.
+ *                   not checked with FULL_LOG or HUNG_DISKS, where only the archives' disks are certain to have them.
  * skipIsDurable     No node of the group skips a slot that is not durable, and no removed node takes
- *                   such a slot for durable.
+ *                   such a slot for durable. With HUNG_DISKS a node releases any executed slot, and
+ *                   others skip to it. Their members then wait for the durable point.
  *
  * Each BUG_ switch breaks one rule, and must violate a property.
  */
@@ -56,6 +57,8 @@ hidden byte majorityVotes, stateSurvives, skipIsDurable;
 
 #ifdef BUG_NO_SNAPSHOT_AFTER_TAKEOVER
 #define offersSnapshot(node) false
+#elif defined(BUG_OFFER_ONLY_DURABLE_SNAPSHOT)
+#define offersSnapshot(node) (contains(voters, node) && snapshotSlots[node] <= durableSlot)
 #else
 #define offersSnapshot(node) contains(voters, node)
 #endif
@@ -92,7 +95,7 @@ inline checkSurvivors() {
         hasIntactSurvivor =
           hasIntactSurvivor || (contains(survivors, k) && isIntact(k) && intactSlot >= decidedSlot)
       }
-#ifndef FULL_LOG
+#if !defined(FULL_LOG) && !defined(HUNG_DISKS)
       check(stateSurvives, hasIntactSurvivor)
 #endif
     :: else
@@ -151,7 +154,9 @@ inline skipToSnapshotOf(donor) {
 #endif
   if
   :: offersSnapshot(donor) && j > heldSlots[_pid - 1] ->
+#ifndef HUNG_DISKS
     check(skipIsDurable, j <= durableSlot);
+#endif
     snapshotSlots[_pid - 1] = j;
     heldSlots[_pid - 1] = j;
     gapEnds[_pid - 1] = j;
@@ -183,7 +188,9 @@ active [NODE_COUNT] proctype runNode() {
 
   /* SkipModule.releaseStableSlots */
   :: d_step {
-#ifdef FULL_LOG
+#if defined(HUNG_DISKS)
+    snapshotSlots[self] < heldSlots[self] && snapshotSlots[self] < decidedSlot ->
+#elif defined(FULL_LOG)
     snapshotSlots[self] < heldSlots[self] && (snapshotSlots[self] < stableSlot || snapshotSlots[self] < durableSlot) ->
 #else
     snapshotSlots[self] < heldSlots[self] && snapshotSlots[self] < stableSlot ->

@@ -77,9 +77,6 @@ final class FullLogTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "H82: no node keeps the undurable slots that the last working archive lacks",
-      failure = "timeout of PT15S for: condition")
   void archiveThatWasIsolatedForLongReplacesHungDisks() {
     assertIsolatedArchiveReplacesHungDisks(Duration.ofSeconds(40), false);
   }

@@ -52,6 +52,9 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   /** An estimate of a slot's records in the node's log, without its blocks. */
   private static final long SLOT_BYTES = 1 << 10;
 
+  /** A node of an earlier level takes each snapshot that it installs for durable. */
+  private static final int UNDURABLE_SNAPSHOT_LEVEL = 3;
+
   private static final long MAX_UNSTABLE_BYTES = 128 << 20;
   private static final int SNAPSHOTS_PER_UNSTABLE_LIMIT = 16;
   private static final int MAX_SNAPSHOT_COUNT = 4 * SNAPSHOTS_PER_UNSTABLE_LIMIT;
@@ -80,6 +83,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   private long departureSlot;
   private long consumedSlot;
   private long epoch;
+  private int level;
   private boolean isVoter;
 
   // When this node last executed a current checkpoint or skipped, and the checkpoints since then.
@@ -118,6 +122,7 @@ public final class SkipModule implements ProtocolModule, Group.Events {
     }
     nodes = roster.getMembers();
     epoch = state.getEpoch();
+    level = state.getLevel();
     isVoter = roster.isVoter(self.id());
     transfer.updateRoster(roster);
   }
@@ -344,8 +349,15 @@ public final class SkipModule implements ProtocolModule, Group.Events {
       if (!isVoter || snapshots.isEmpty()) {
         return 0;
       }
-      long slotIndex = getStableSnapshot().getSlotIndex();
-      return slotIndex <= Math.max(getDurableSlot(), modules.log().getStableSlot()) ? slotIndex : 0;
+      return level >= UNDURABLE_SNAPSHOT_LEVEL || isOfferedSlotSettled()
+          ? getStableSnapshot().getSlotIndex()
+          : 0;
+    }
+
+    @Override
+    public boolean isOfferedSlotSettled() {
+      return getStableSnapshot().getSlotIndex()
+          <= Math.max(getDurableSlot(), modules.log().getStableSlot());
     }
 
     @Override

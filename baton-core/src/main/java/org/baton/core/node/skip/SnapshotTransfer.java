@@ -74,6 +74,9 @@ final class SnapshotTransfer {
     /** Returns the slot of the snapshot that other nodes may skip to, or 0. */
     long getOfferedSlot();
 
+    /** Tells whether the offered slot is stable or durable. Otherwise it is a last resort. */
+    boolean isOfferedSlotSettled();
+
     Content readOfferedContent();
 
     /** Tells whether the next slot is decided, and lacks nothing but space in the node's log. */
@@ -230,7 +233,10 @@ final class SnapshotTransfer {
       return;
     }
     boolean isBeforeTail = query.executedSlot() < tail.getStartSlot();
-    if (query.isForced() || (isBeforeTail && tail.isFull())) {
+    // A node that skips undurable slots gives up its copies, so it must have found no repair.
+    if (node.isOfferedSlotSettled()
+        ? query.isForced() || (isBeforeTail && tail.isFull())
+        : query.isForced() && isBeforeTail) {
       var upload = new Upload(slotIndex, CONTENT_CODEC.encode(node.readOfferedContent()));
       sendPart(requester, upload, 0);
     } else if (isBeforeTail || !query.canRepair()) {
