@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.function.Consumer;
 import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
@@ -206,6 +207,37 @@ final class FullLogTest {
               () -> survivors.stream().allMatch(it -> it.getApplication().getLastIndex() == 40),
               TIMEOUT);
           assertThat(cluster.sumCounter("node_memory_shortages")).isPositive();
+          assertThat(cluster.sumCounter("stream_gaps")).isZero();
+        });
+  }
+
+  /** Each opening appends all names to the log, between the slots that the members pin. */
+  @Test
+  void openingsOfNamesBesideHungDisksFillNoLog() {
+    assertPasses(
+        ClusterSettings.of(6).withHostCount(3).withArchive(new ClusterSettings.Archive(3, 1 << 30)),
+        cluster -> {
+          SimulatedMember sender = cluster.getMembers().getLast();
+          cluster.getMembers().forEach(it -> setLogBytes(cluster, it, 2 << 20));
+          IntStream.range(0, 600)
+              .mapToObj(index -> sender.openSender("%064d".formatted(index)))
+              .toList()
+              .forEach(cluster::await);
+          cluster.runFor(Duration.ofSeconds(1));
+          cluster.getMembers().forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofSeconds(2)));
+
+          for (int index = 0; index < 150; index++) {
+            SimulatedMember next = cluster.getMembers().get(index % 6);
+            var _ = next.openSender("%064d".formatted(index));
+            next.send(new byte[10]);
+            cluster.runFor(Duration.ofMillis(5));
+          }
+
+          Scripts.awaitCondition(
+              cluster,
+              () -> cluster.getMembers().stream().allMatch(it -> it.getApplication().getLastIndex() == 150),
+              TIMEOUT);
+          assertThat(cluster.sumCounter("node_log_overruns")).isPositive();
           assertThat(cluster.sumCounter("stream_gaps")).isZero();
         });
   }
