@@ -37,6 +37,8 @@ The JDK reads the limit of either version of control groups. The limits of sever
 
 ## Why a full log cannot deadlock
 
+This argument was incomplete. [Space for a vote](space-for-a-vote.md) has the correction.
+
 H78 was a cycle: a node learns that slots are durable from later slots, for which the undurable ones left no space. Reports of free space could not prevent it, because they are stale.
 The leader now keeps the blocks after its durable slot within a third of the smallest log. That is a property of the sequence of slots, so it also holds for a node that executes them minutes later.
 

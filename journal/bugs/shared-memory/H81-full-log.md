@@ -1,5 +1,7 @@
 # Full logs stalled the group, and failed delegates
 
+The fix of [H89](H89-full-log-blocks-the-vote.md) has since ended H81, unless the shared memory directory is full too. Seed 117 passes.
+
 **Found by** `simulate --gaps`: seeds 68, 117 and 130. A line per node and half second, with the log's start, end, free and pinned bytes and its blocks by kind, showed four causes.
 
 | Seed | Cause | Fix | Test |

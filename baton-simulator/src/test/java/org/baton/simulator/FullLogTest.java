@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -224,7 +224,9 @@ final class FullLogTest {
               .toList()
               .forEach(cluster::await);
           cluster.runFor(Duration.ofSeconds(1));
-          cluster.getMembers().forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofSeconds(2)));
+          cluster
+              .getMembers()
+              .forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofSeconds(2)));
 
           for (int index = 0; index < 150; index++) {
             SimulatedMember next = cluster.getMembers().get(index % 6);
@@ -235,7 +237,9 @@ final class FullLogTest {
 
           Scripts.awaitCondition(
               cluster,
-              () -> cluster.getMembers().stream().allMatch(it -> it.getApplication().getLastIndex() == 150),
+              () ->
+                  cluster.getMembers().stream()
+                      .allMatch(it -> it.getApplication().getLastIndex() == 150),
               TIMEOUT);
           assertThat(cluster.sumCounter("node_log_overruns")).isPositive();
           assertThat(cluster.sumCounter("stream_gaps")).isZero();

@@ -169,6 +169,30 @@ class NodeDirectoryTest {
     assertThat(creator.getLogCapacityBytes()).isEqualTo(24 << 20);
   }
 
+  @Test
+  void followerReadsARecordInTheExtensionOfTheLog() {
+    LogWriter writer = requireNonNull(addMember().createNode().tryTakeOver(0));
+    members.add(
+        new NodeDirectory(
+            Optional.of(directory),
+            10 << 20,
+            2,
+            Thread.ofPlatform().daemon().factory(),
+            new DeliveryThread(Thread.ofPlatform().daemon().factory())));
+    LogReader reader = requireNonNull(members.getLast().attachToNode(1).orElseThrow().openReader());
+    byte[] bytes = new byte[3 << 20];
+    new Random(1).nextBytes(bytes);
+    assertThat(writer.tryAppend(1, bytes.length, Reserve.NONE, body -> body.put(bytes)))
+        .isEqualTo(NodeMemory.NO_POSITION);
+
+    assertThat(writer.tryExtendLog(bytes.length)).isTrue();
+    long position = writer.tryAppend(1, bytes.length, Reserve.NONE, body -> body.put(bytes));
+    writer.commit();
+
+    assertThat(reader.refresh(Long.MAX_VALUE)).isTrue();
+    assertThat(reader.read(position)).isEqualTo(ByteBuffer.wrap(bytes));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void writerWakesTheThreadOfEachFollowerThatIsFree(boolean isDelivering)
