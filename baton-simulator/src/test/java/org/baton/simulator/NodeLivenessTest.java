@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
 import org.baton.api.View;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -14,6 +17,7 @@ import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Evictions among 12 members, most of which share a node with others. */
 final class NodeLivenessTest {
@@ -31,6 +35,26 @@ final class NodeLivenessTest {
 
           assertThat(Scripts.isRemoved(cluster, follower)).isEqualTo(expectedRemoval);
           assertThat(node.subList(0, node.size() - 1)).allMatch(SimulatedMember::isActive);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1500, 3200, 3900})
+  void stoppedFollowerIsRemovedWithin5SecondsAlthoughItsHostFails(int failureMillis) {
+    runScript(
+        (cluster, node) -> {
+          Scripts.swap(
+              cluster,
+              ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "heartbeat")
+                  .withParameters(Map.of("eviction_ms", "4000")));
+          SimulatedMember follower = node.getLast();
+          cluster.getFaults().pause(follower, Duration.ofSeconds(10));
+          cluster.runFor(Duration.ofMillis(failureMillis));
+
+          node.forEach(member -> cluster.getFaults().crash(member, true));
+          cluster.runFor(REMOVAL_TIMEOUT.minusMillis(failureMillis));
+
+          assertThat(Scripts.isRemoved(cluster, follower)).isTrue();
         });
   }
 

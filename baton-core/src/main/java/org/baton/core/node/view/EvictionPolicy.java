@@ -12,11 +12,13 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.service.Flow;
+import org.baton.core.service.ObservedMember;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.Status;
 import org.baton.core.service.Statuses;
 import org.baton.core.service.Suspicions;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
 import org.baton.core.state.Quorums;
 import org.baton.core.state.Removal;
 import org.baton.core.timing.EvictionTiming;
@@ -110,6 +112,11 @@ final class EvictionPolicy {
     }
     List<Removal> removals = new ArrayList<>();
     reports.values().forEach(status -> removals.addAll(status.failedMembers()));
+    for (Node node : membership.nodes()) {
+      if (!reports.containsKey(node.toPeer())) {
+        removals.addAll(listOverdueFollowers(node));
+      }
+    }
     // Nodes that fail together leave in one view.
     if (isAnyDue) {
       failedNodes.forEach(node -> removals.addAll(listRemovals(node, membership)));
@@ -120,6 +127,36 @@ final class EvictionPolicy {
         selectStalledSenders(reports, MAX_ORDERING_STALL_NANOS / 2)
             .anyMatch(it -> it.getValue().orderingStallNanos() < leadershipNanos);
     return new Assessment(removals, isLeaderFaulty);
+  }
+
+  /**
+   * A silent node no longer reports a follower that had stopped before. The two silences count
+   * together against the longest timeout, which would otherwise start again.
+   */
+  private List<Removal> listOverdueFollowers(Node node) {
+    long graceNanos = liveness.getTiming().getGracePeriodNanos();
+    long nodeSilenceNanos = liveness.getSilenceNanos(node.toPeer());
+    if (nodeSilenceNanos < graceNanos) {
+      return List.of();
+    }
+    List<ObservedMember> voters =
+        node.voterIds().stream().flatMap(id -> statuses.findLastReport(id).stream()).toList();
+    long lastStatusNanos = voters.stream().mapToLong(ObservedMember::receivedNanos).max().orElse(0);
+    List<Removal> removals = new ArrayList<>();
+    for (ObservedMember voter : voters) {
+      // A status lists a follower until it has been silent for the grace period.
+      long omittedNanos = lastStatusNanos - voter.receivedNanos();
+      long silenceNanos = graceNanos + omittedNanos + nodeSilenceNanos;
+      if (omittedNanos > 0
+          && silenceNanos >= getEvictionTiming().getEvictionSilenceNanos(Long.MAX_VALUE)) {
+        String reason =
+            "silent to its node, and then with it, for "
+                + NANOSECONDS.toMillis(silenceNanos)
+                + " ms";
+        removals.add(new Removal(voter.report().memberId(), false, reason));
+      }
+    }
+    return removals;
   }
 
   /**
