@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
 import org.baton.api.Peer;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.platform.Disk;
+import org.baton.core.platform.IndexedDisk;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
@@ -46,6 +47,7 @@ final class RuntimePlatform implements Platform {
 
   private final TcpNetwork network;
   private final @Nullable FileDisk disk;
+  private final Optional<Disk> indexedDisk;
   private final NodeDirectory nodeDirectory;
   private final ModuleLoader moduleLoader;
   private final ProtocolLoop protocolLoop;
@@ -64,6 +66,7 @@ final class RuntimePlatform implements Platform {
       long maxLogBytes,
       ModuleLoader moduleLoader) {
     this.disk = disk;
+    this.indexedDisk = Optional.ofNullable(disk).map(IndexedDisk::new);
     this.network = network;
     this.moduleLoader = moduleLoader;
     deliveryThread =
@@ -208,7 +211,7 @@ final class RuntimePlatform implements Platform {
 
   @Override
   public Optional<Disk> getDisk() {
-    return Optional.ofNullable(disk);
+    return indexedDisk;
   }
 
   @Override

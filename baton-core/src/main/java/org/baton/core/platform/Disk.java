@@ -13,7 +13,13 @@ import java.util.List;
  * or wrong. Each creation, rename or deletion since the last {@link #syncDirectory} may be undone.
  */
 public interface Disk {
+  /** Reads the whole directory. Repeated work uses {@link #getIndex}. */
   List<String> listFiles() throws IOException;
+
+  /** The result may lack the changes of other programs since the last {@link #listFiles}. */
+  default FileIndex getIndex() throws IOException {
+    return FileIndex.read(this, listFiles());
+  }
 
   /** Returns the free space that this member may use. */
   long getUsableBytes() throws IOException;

@@ -25,6 +25,11 @@ public final class ProgressDisk implements Disk {
   }
 
   @Override
+  public FileIndex getIndex() throws IOException {
+    return reportProgress(disk).getIndex();
+  }
+
+  @Override
   public long getUsableBytes() throws IOException {
     return reportProgress(disk).getUsableBytes();
   }

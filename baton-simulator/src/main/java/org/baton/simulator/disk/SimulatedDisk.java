@@ -38,6 +38,7 @@ public final class SimulatedDisk implements Disk {
   private boolean failsSyncs;
   private int powerLossCount;
   private int openFileCount;
+  private long lookupCount;
   private long writtenBytes;
   private long readBytes;
 
@@ -215,8 +216,14 @@ public final class SimulatedDisk implements Disk {
     return openFileCount;
   }
 
+  /** Returns the number of names that were listed, plus that of the files opened for reading. */
+  public long getLookupCount() {
+    return lookupCount;
+  }
+
   @Override
   public List<String> listFiles() {
+    lookupCount += files.size();
     return List.copyOf(files.keySet());
   }
 
@@ -245,6 +252,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public File openFile(String name) throws IOException {
+    lookupCount++;
     return new OpenFile(requireFile(name), false);
   }
 

@@ -28,6 +28,7 @@ import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.platform.Disk;
 import org.baton.core.platform.GroupTag;
+import org.baton.core.platform.IndexedDisk;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
@@ -64,6 +65,7 @@ public final class SimulatedProcess implements Platform, Network {
   private final String name;
   private ModuleLoader loader;
   private final @Nullable NodeDisk disk;
+  private final Optional<Disk> indexedDisk;
   private final long clockOriginNanos;
   private final TrackingAllocator allocator = new TrackingAllocator();
   private final List<MemoryFile> spoolFiles = new ArrayList<>();
@@ -120,6 +122,7 @@ public final class SimulatedProcess implements Platform, Network {
       @Nullable NodeDisk disk) {
     this.release = release;
     this.disk = disk;
+    this.indexedDisk = Optional.ofNullable(disk).map(NodeDisk::getFiles).map(IndexedDisk::new);
     this.world = world;
     this.events = world.getEvents();
     this.random = world.splitRandom();
@@ -591,7 +594,7 @@ public final class SimulatedProcess implements Platform, Network {
 
   @Override
   public Optional<Disk> getDisk() {
-    return Optional.ofNullable(disk).map(NodeDisk::getFiles);
+    return indexedDisk;
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.baton.core.platform.Disk;
+import org.baton.core.platform.FileIndex;
 
 /**
  * Remembers the files that were published through it, and notices when another program deletes or
@@ -69,6 +70,11 @@ final class AuditedDisk implements Disk {
   @Override
   public List<String> listFiles() throws IOException {
     return disk.listFiles();
+  }
+
+  @Override
+  public FileIndex getIndex() throws IOException {
+    return disk.getIndex();
   }
 
   @Override

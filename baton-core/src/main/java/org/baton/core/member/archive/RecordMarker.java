@@ -1,6 +1,7 @@
 package org.baton.core.member.archive;
 
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,7 +26,7 @@ public final class RecordMarker {
 
   /** Returns the highest version of which the directory has a marker. */
   public static Optional<ViewRecord.Version> read(Disk disk, long groupId) throws IOException {
-    return listMarkers(disk, groupId).values().stream()
+    return listMarkers(disk.listFiles(), groupId).values().stream()
         // Release 0.3.0 also marked the proposals of restarts, which no other directory may have.
         .filter(version -> version.revision() > 0)
         .reduce((first, second) -> first.isAfter(second) ? first : second);
@@ -46,8 +47,9 @@ public final class RecordMarker {
    */
   static ViewRecord.Version write(Disk disk, ViewRecord record) throws IOException {
     ViewRecord.Version version = record.version();
-    String sourceName = listObsolete(disk, record).stream().findFirst().orElse(SPARE_NAME);
-    if (!disk.listFiles().contains(sourceName)) {
+    List<String> names = disk.listFiles();
+    String sourceName = listObsolete(names, record).stream().findFirst().orElse(SPARE_NAME);
+    if (!names.contains(sourceName)) {
       disk.createFile(sourceName).close();
     }
     String prefix = "view-%s-%s-".formatted(record.groupId(), version.generation());
@@ -64,22 +66,22 @@ public final class RecordMarker {
 
   /** Deletes the markers that the durable {@code record} makes obsolete. */
   static void deleteObsolete(Disk disk, ViewRecord record) throws IOException {
-    for (String name : listObsolete(disk, record)) {
+    for (String name : listObsolete(disk.getIndex().getOtherNames(), record)) {
       disk.deleteFile(name);
     }
   }
 
-  private static List<String> listObsolete(Disk disk, ViewRecord record) throws IOException {
-    return listMarkers(disk, record.groupId()).entrySet().stream()
+  private static List<String> listObsolete(Collection<String> names, ViewRecord record) {
+    return listMarkers(names, record.groupId()).entrySet().stream()
         .filter(marker -> !marker.getValue().isAfter(record.version()))
         .map(Map.Entry::getKey)
         .toList();
   }
 
-  private static Map<String, ViewRecord.Version> listMarkers(Disk disk, long groupId)
-      throws IOException {
+  private static Map<String, ViewRecord.Version> listMarkers(
+      Collection<String> names, long groupId) {
     Map<String, ViewRecord.Version> versionsByName = new TreeMap<>();
-    for (String name : disk.listFiles()) {
+    for (String name : names) {
       Matcher matcher = NAME_PATTERN.matcher(name);
       if (matcher.matches() && matcher.group(1).equals(Long.toString(groupId))) {
         versionsByName.put(

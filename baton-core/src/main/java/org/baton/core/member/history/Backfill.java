@@ -166,7 +166,7 @@ final class Backfill {
       }
     }
     retention.trimHistory(0);
-    boolean isRetained = gap.archive().listSegments().stream().anyMatch(gap.end()::isAfter);
+    boolean isRetained = gap.archive().findSegmentFrom(0).filter(gap.end()::isAfter).isPresent();
     oldestArchive = Optional.of(gap.archive()).filter(_ -> isRetained);
     return isRetained;
   }

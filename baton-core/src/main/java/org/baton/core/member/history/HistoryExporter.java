@@ -65,18 +65,40 @@ final class HistoryExporter implements HistoryStore {
   @Override
   public boolean exportEntries(HistoryRequest.Entries request, DataOutputStream output)
       throws IOException {
-    for (Archive archive :
-        new ArchiveCatalog(disk).listWithHistory(request.generation()).reversed()) {
-      if (request.start().skips(archive.getStart())
-          || (request.start().isOrigin() && hasFirstCallback(archive))) {
-        List<ArchiveReader.Entry> entries = readEntries(archive, request);
-        if (!entries.isEmpty()) {
-          EntryBatch.writeReply(entries, request.start(), output);
-          return true;
-        }
+    Archive previous = findPreviousArchive(request).orElse(null);
+    if (previous != null && tryExport(previous, request, output)) {
+      return true;
+    }
+    for (Archive archive : new ArchiveCatalog(disk).iterateNewestFirst(request.generation())) {
+      if (tryExport(archive, request, output)) {
+        return true;
       }
     }
     return false;
+  }
+
+  /** Spares a reader that continues its last batch the search through all later archives. */
+  private Optional<Archive> findPreviousArchive(HistoryRequest.Entries request) {
+    return bookmarks.reversed().stream()
+        .filter(it -> it.position().slotIndex() == request.start().afterSlot())
+        .map(it -> new Archive(disk, it.getArchiveName()).includeHistory())
+        .filter(it -> ArchiveCatalog.getGeneration(it).equals(request.generation()))
+        .findFirst();
+  }
+
+  private boolean tryExport(
+      Archive archive, HistoryRequest.Entries request, DataOutputStream output) throws IOException {
+    ArchivePosition start = archive.findSegmentFrom(0).orElse(null);
+    if (start == null
+        || !(request.start().skips(start)
+            || (request.start().isOrigin() && hasFirstCallback(archive)))) {
+      return false;
+    }
+    List<ArchiveReader.Entry> entries = readEntries(archive, request);
+    if (!entries.isEmpty()) {
+      EntryBatch.writeReply(entries, request.start(), output);
+    }
+    return !entries.isEmpty();
   }
 
   /**
@@ -115,11 +137,12 @@ final class HistoryExporter implements HistoryStore {
       ArchiveReader.Bookmark end = null;
       while (remainingBytes > 0) {
         ArchiveReader.Entry entry = reader.readNext();
+        if (entries.isEmpty()) {
+          // A request beyond this archive's end is repeated too.
+          reader.getLastSkippedBookmark().ifPresent(this::addBookmark);
+        }
         if (entry == null || entry.position().slotIndex() > request.lastSlot()) {
           break;
-        }
-        if (entries.isEmpty()) {
-          reader.getLastSkippedBookmark().ifPresent(this::addBookmark);
         }
         entry = compressBlocks(entry);
         entries.add(entry);
@@ -161,7 +184,9 @@ final class HistoryExporter implements HistoryStore {
     output.writeBoolean(archive != null);
     if (archive != null) {
       ArchivePosition start =
-          archive.listSegments().stream().filter(end::isAfter).toList().getLast();
+          archive
+              .findLastSegment(end::isAfter)
+              .orElseThrow(() -> new IOException("the segment with " + end + " was deleted"));
       Optional<HistoryFile> file = archive.findHistoryFile(start);
       output.writeLong(file.map(HistoryFile::retiredSeconds).orElseGet(epochSeconds::getAsLong));
       output.writeLong(file.map(ageSeconds::applyAsLong).orElse(0L));

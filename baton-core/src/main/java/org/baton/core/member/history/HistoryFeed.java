@@ -157,12 +157,17 @@ public final class HistoryFeed {
     for (Archive archive : catalog.listWithHistory()) {
       var generation = ArchiveCatalog.getGeneration(archive);
       long endIndex = lineage.findEndIndex(generation).orElse(Long.MAX_VALUE);
-      for (ArchivePosition start : archive.listSegments()) {
-        if (lineage.contains(generation)
-            && start.lastIndex() >= index
-            && start.lastIndex() < endIndex) {
-          firstIndex = Math.min(firstIndex, start.lastIndex() + 1);
-        }
+      long minSlot =
+          archive
+              .findLastSegment(it -> it.lastIndex() < index)
+              .map(it -> it.slotIndex() + 1)
+              .orElse(0L);
+      ArchivePosition start = archive.findSegmentFrom(minSlot).orElse(null);
+      if (lineage.contains(generation)
+          && start != null
+          && start.lastIndex() >= index
+          && start.lastIndex() < endIndex) {
+        firstIndex = Math.min(firstIndex, start.lastIndex() + 1);
       }
     }
     return firstIndex == Long.MAX_VALUE ? 0 : firstIndex;

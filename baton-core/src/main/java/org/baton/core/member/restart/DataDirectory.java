@@ -23,7 +23,6 @@ import org.baton.core.state.MemberSample;
 import org.baton.core.storage.record.ArchiveCatalog;
 import org.baton.core.storage.record.ArchivedSlot;
 import org.baton.core.storage.record.EndMark;
-import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.storage.record.SnapshotHeader;
 import org.baton.core.storage.segment.Archive;
 import org.baton.core.storage.segment.ArchiveReader;
@@ -63,7 +62,12 @@ final class DataDirectory {
     List<Archive> archives = new ArrayList<>();
     List<Extent> extents = new ArrayList<>();
 
-    tryRead(() -> archives.addAll(catalog.listArchives()));
+    tryRead(
+        () -> {
+          // Updates the index with the changes of an operator.
+          disk.listFiles();
+          archives.addAll(catalog.listArchives());
+        });
 
     for (Archive archive : archives) {
       tryRead(() -> extents.add(inspectArchive(archive)));
@@ -181,11 +185,6 @@ final class DataDirectory {
     try (input) {
       return importArchive(file, catalog.createArchive(generation, writer), input);
     }
-  }
-
-  /** See {@link HistoryRetention#trimHistory}. */
-  void trimHistory(LocalMember owner) throws IOException {
-    new HistoryRetention(disk, owner.config(), owner.platform()::nanoTime).trimHistory(0);
   }
 
   private Inventory importArchive(StoredFile file, Archive archive, InputStream input)

@@ -12,6 +12,8 @@ import org.baton.api.Snapshot;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.MonitoredExport;
 import org.baton.core.platform.Disk;
+import org.baton.core.platform.ProgressDisk;
+import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.storage.segment.DiskQueue;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -35,6 +37,10 @@ final class HistoryCopier {
   private Inventory.@Nullable Extent onlySnapshot;
   private PooledHistory.@Nullable Offer download;
 
+  /** Is kept between copies, because its first use reads the size of every history file. */
+  private @Nullable HistoryRetention retention;
+
+  private volatile Runnable onTrimProgress = () -> {};
   private boolean copying;
   private boolean failed;
 
@@ -217,7 +223,7 @@ final class HistoryCopier {
           runDiskTask(
               task,
               () -> {
-                openDirectory(task).trimHistory(local);
+                trimHistory(task);
                 return new DataDirectory(target, task::recordProgress)
                     .importFile(
                         offer.file(),
@@ -232,6 +238,16 @@ final class HistoryCopier {
             onDownloadFailed(reason);
           }
         });
+  }
+
+  /** Blocks. One copy runs at a time. */
+  private void trimHistory(DiskWatchdog.Task task) throws IOException {
+    onTrimProgress = task::recordProgress;
+    if (retention == null) {
+      var disk = new ProgressDisk(getDisk(), () -> onTrimProgress.run());
+      retention = new HistoryRetention(disk, local.config(), local.platform()::nanoTime);
+    }
+    retention.trimHistory(0);
   }
 
   private DataDirectory openDirectory(DiskWatchdog.Task task) {

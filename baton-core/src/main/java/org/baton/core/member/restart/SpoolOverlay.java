@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.baton.core.platform.Disk;
+import org.baton.core.platform.FileIndex;
 import org.baton.core.platform.Platform;
 
 /**
@@ -32,6 +33,14 @@ final class SpoolOverlay implements Disk, Closeable {
     return Stream.concat(base.listFiles().stream(), addedFiles.keySet().stream())
         .distinct()
         .toList();
+  }
+
+  /** Omits the history, which no restart reads. */
+  @Override
+  public FileIndex getIndex() throws IOException {
+    return new FileIndex(
+        Stream.concat(base.getIndex().getOtherNames().stream(), addedFiles.keySet().stream())
+            .toList());
   }
 
   @Override

@@ -2,19 +2,20 @@ package org.baton.core.storage.record;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.baton.api.Artifact;
 import org.baton.core.platform.Disk;
+import org.baton.core.platform.FileIndex;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Generation;
 import org.baton.core.storage.segment.Archive;
@@ -40,33 +41,61 @@ public record ArchiveCatalog(Disk disk) {
 
   /** Returns the archives that have segments or history, ordered by generation and start. */
   public List<Archive> listWithHistory() throws IOException {
-    Set<String> names = new TreeSet<>();
-    disk.listFiles().stream()
-        .filter(ArchiveCatalog::isArchiveFile)
-        .forEach(fileName -> names.add(fileName.substring(0, fileName.indexOf('-'))));
-    Map<Archive, Long> startSlots = new LinkedHashMap<>();
-    for (String name : names) {
+    record Item(Archive archive, long generationNumber, long startSlot) {}
+    List<Item> items = new ArrayList<>();
+    for (String name : streamArchiveNames(disk.getIndex(), "").sorted().toList()) {
       Archive archive = new Archive(disk, name).includeHistory();
-      archive.listSegments().stream()
-          .findFirst()
-          .ifPresent(start -> startSlots.put(archive, start.slotIndex()));
+      long generationNumber = getGeneration(name).number();
+      archive
+          .findSegmentFrom(0)
+          .ifPresent(start -> items.add(new Item(archive, generationNumber, start.slotIndex())));
     }
-    return startSlots.keySet().stream()
-        .sorted(
-            Comparator.<Archive>comparingLong(it -> getGeneration(it).number())
-                .thenComparing(startSlots::get))
+    return items.stream()
+        .sorted(Comparator.comparingLong(Item::generationNumber).thenComparingLong(Item::startSlot))
+        .map(Item::archive)
         .toList();
   }
 
-  public List<Archive> listWithHistory(Generation generation) throws IOException {
-    return listWithHistory().stream().filter(it -> getGeneration(it).equals(generation)).toList();
+  /**
+   * Returns the archives of {@code generation} with their history, the last created first. Each is
+   * looked up only when the iterator reaches it, and may have no segment.
+   */
+  public Iterable<Archive> iterateNewestFirst(Generation generation) throws IOException {
+    FileIndex files = disk.getIndex();
+    return () ->
+        streamArchiveNames(files, String.format(Locale.ROOT, "g%012d_", generation.number()))
+            .filter(name -> getGeneration(name).equals(generation))
+            .map(name -> new Archive(disk, name).includeHistory())
+            .iterator();
+  }
+
+  /** Visits one file of each archive, in descending order. */
+  private static Stream<String> streamArchiveNames(FileIndex files, String prefix) {
+    List<NavigableSet<String>> fileNames =
+        List.of(
+            FileIndex.selectPrefix(files.getOtherNames(), prefix),
+            FileIndex.selectPrefix(files.getHistoryNames(), prefix));
+    return Stream.iterate(
+            findArchiveNameBefore(fileNames, prefix + Character.MAX_VALUE),
+            Optional::isPresent,
+            name -> findArchiveNameBefore(fileNames, name.orElseThrow()))
+        .map(Optional::orElseThrow);
+  }
+
+  private static Optional<String> findArchiveNameBefore(
+      List<NavigableSet<String>> fileNames, String limit) {
+    return fileNames.stream()
+        .map(it -> it.headSet(limit, false).descendingSet())
+        .flatMap(it -> it.stream().filter(ArchiveCatalog::isArchiveFile).findFirst().stream())
+        .map(fileName -> fileName.substring(0, fileName.indexOf('-')))
+        .max(Comparator.naturalOrder());
   }
 
   /** Finds an archive, with its history, that has the entry at {@code position}. */
   public Optional<Archive> findArchiveWithEntry(Generation generation, ArchivePosition position)
       throws IOException {
-    for (Archive archive : listWithHistory(generation).reversed()) {
-      if (position.isAfter(archive.getStart())) {
+    for (Archive archive : iterateNewestFirst(generation)) {
+      if (archive.findSegmentFrom(0).filter(position::isAfter).isPresent()) {
         try (ArchiveReader reader = archive.readAfterSlot(position.slotIndex() - 1)) {
           ArchiveReader.Entry entry = reader.readNext();
           if (entry != null && entry.position().equals(position)) {
@@ -98,14 +127,16 @@ public record ArchiveCatalog(Disk disk) {
    * tag that is unique to {@code writer} and this moment.
    */
   public Archive createArchive(Generation generation, LocalMember writer) throws IOException {
-    long serial = 0;
-    for (Archive archive : listArchives()) {
-      serial = Math.max(serial, parseName(archive.getName(), 2));
-      archive.deleteTemporaryFiles();
+    for (String fileName : disk.getIndex().getOtherNames()) {
+      if (Archive.isTemporaryFile(fileName) && isArchiveFile(fileName)) {
+        disk.deleteFile(fileName);
+      }
     }
-    for (Archive archive : listWithHistory()) {
-      serial = Math.max(serial, parseName(archive.getName(), 2));
-    }
+    long serial =
+        streamArchiveNames(disk.getIndex(), "")
+            .mapToLong(name -> parseName(name, 2))
+            .max()
+            .orElse(0);
     long tag = writer.self().id() ^ writer.platform().nanoTime();
     return new Archive(
         disk,
@@ -176,7 +207,7 @@ public record ArchiveCatalog(Disk disk) {
   }
 
   public void deleteJarsExcept(Set<String> hashes) throws IOException {
-    for (String name : disk.listFiles()) {
+    for (String name : disk.getIndex().getOtherNames()) {
       if (isJarFile(name) && !hashes.contains(name.substring(JAR_PREFIX.length()))) {
         disk.deleteFile(name);
       }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.baton.api.Message;
 import org.baton.api.MessagePosition;
 import org.baton.core.platform.Disk;
+import org.baton.core.platform.IndexedDisk;
 import org.baton.core.state.Generation;
 import org.baton.core.state.Lineage;
 import org.baton.core.state.MemberSample;
@@ -56,7 +57,8 @@ public final class ArchivedMessages {
    * Selects the messages of the generation with {@code number}, or else of the newest one in the
    * directory. Ignores the files of any other history than that of the directory's view record.
    */
-  public static ArchivedMessages open(Disk disk, Optional<Long> number) throws IOException {
+  public static ArchivedMessages open(Disk directory, Optional<Long> number) throws IOException {
+    Disk disk = new IndexedDisk(directory);
     List<Archive> allArchives = new ArchiveCatalog(disk).listWithHistory();
     Optional<ViewRecord> record = readRecord(disk).map(MemberRecord::view);
     List<Archive> archives = selectOwnArchives(disk, record, allArchives);
@@ -216,7 +218,7 @@ public final class ArchivedMessages {
   }
 
   private static boolean startsBefore(Archive archive, long index) throws IOException {
-    return archive.listSegments().stream().anyMatch(it -> it.lastIndex() < index);
+    return archive.findSegmentFrom(0).filter(it -> it.lastIndex() < index).isPresent();
   }
 
   /** Returns the index of the oldest message that the directory retains. */
@@ -227,6 +229,8 @@ public final class ArchivedMessages {
   /** Returns the first index of each segment. After a gap, a read can resume only there. */
   public NavigableSet<Long> listFirstIndexes() throws IOException {
     NavigableSet<Long> indexes = new TreeSet<>();
+    // Updates the index with the changes of a running member.
+    disk.listFiles();
     for (Archive archive : archives) {
       archive.listSegments().forEach(start -> indexes.add(start.lastIndex() + 1));
     }

@@ -43,15 +43,18 @@ final class HistoryAges {
     saveIntervalSeconds = Math.clamp(ageLimit.toSeconds() / 10, 1, MAX_SAVE_INTERVAL_SECONDS);
   }
 
-  /** Tracks exactly {@code fileNames}. A file without a saved age starts at 0. */
-  void updateFiles(Set<String> fileNames) {
-    if (!isLoaded && !fileNames.isEmpty()) {
+  /** A file without a saved age starts at 0. */
+  void addFile(String fileName) {
+    if (!isLoaded) {
       isLoaded = true;
       savedSeconds = monotonicSeconds.getAsLong();
       loadAges();
     }
-    originsByFileName.keySet().retainAll(fileNames);
-    fileNames.forEach(fileName -> raiseAge(fileName, 0));
+    raiseAge(fileName, 0);
+  }
+
+  void removeFile(String fileName) {
+    originsByFileName.remove(fileName);
   }
 
   void raiseAge(String fileName, long ageSeconds) {
@@ -64,10 +67,11 @@ final class HistoryAges {
     return origin == null ? 0 : monotonicSeconds.getAsLong() - origin;
   }
 
-  /** A failure only lets the files stay longer. */
-  void saveIfDue() {
+  /** Saves the ages of {@code fileNames}. A failure only lets the files stay longer. */
+  void saveIfDue(Set<String> fileNames) {
     if (monotonicSeconds.getAsLong() - savedSeconds >= saveIntervalSeconds) {
       savedSeconds = monotonicSeconds.getAsLong();
+      originsByFileName.keySet().retainAll(fileNames);
       Map<String, Long> ages = new TreeMap<>();
       originsByFileName.keySet().forEach(fileName -> ages.put(fileName, getAgeSeconds(fileName)));
       try {

@@ -1,21 +1,27 @@
 package org.baton.core.storage.record;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.baton.api.MemberConfig;
 import org.baton.core.platform.Disk;
+import org.baton.core.platform.FileIndex;
 import org.baton.core.storage.segment.HistoryFile;
 import org.baton.core.storage.segment.RecordFiles;
 import org.baton.core.text.PlainTextLogger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** Deletes the oldest history of a data directory. No decision uses the wall clock. Thread-safe. */
@@ -36,14 +42,20 @@ public final class HistoryRetention {
   private record Entry(String fileName, long generation, HistoryFile file, long byteCount) {}
 
   private static final Comparator<Entry> OLDEST_FIRST =
-      Comparator.comparingLong(Entry::generation)
-          .thenComparingLong(it -> it.file().start().slotIndex())
+      Comparator.comparingLong((Entry it) -> it.file().start().slotIndex())
           .thenComparing(Entry::fileName);
 
   private final Disk disk;
   private final MemberConfig config;
   private final HistoryAges ages;
   private final Map<String, Entry> entriesByName = new HashMap<>();
+  private final NavigableMap<Long, NavigableSet<Entry>> entriesByGeneration = new TreeMap<>();
+  private long historyBytes;
+
+  /** The entries reflect this index after {@link #appliedChangeCount} of its changes. */
+  private @Nullable FileIndex lastIndex;
+
+  private int appliedChangeCount;
 
   public HistoryRetention(Disk disk, MemberConfig config, LongSupplier monotonicNanos) {
     this.disk = disk;
@@ -70,23 +82,23 @@ public final class HistoryRetention {
    * @return the size of the remaining history
    */
   public synchronized long trimHistory(long extraBytes) throws IOException {
-    List<String> fileNames = disk.listFiles();
-    updateEntries(fileNames);
-    ages.updateFiles(entriesByName.keySet());
+    FileIndex files = disk.getIndex();
+    updateEntries(files);
     if (entriesByName.isEmpty()) {
       return 0;
     }
     // These are doubles because a setting or the free space may be Long.MAX_VALUE.
-    double reserveBytes = extraBytes + computeReserveBytes(fileNames);
-    long historyBytes = entriesByName.values().stream().mapToLong(Entry::byteCount).sum();
+    double reserveBytes = extraBytes + computeReserveBytes(files);
     double spaceBytes = (double) disk.getUsableBytes() + historyBytes;
     // The jar of a swap that may yet be aborted must not lower the limit.
     long jarBytes = 0;
-    for (String fileName : fileNames) {
+    for (String fileName : files.getOtherNames()) {
       jarBytes += ArchiveCatalog.isJarFile(fileName) ? readSize(fileName) : 0;
     }
     long missingFileCount = RESERVED_FILE_COUNT - disk.getUsableFileCount();
-    for (Entry oldest : listInDeletionOrder()) {
+    long newestGeneration = findNewestGeneration();
+    while (!entriesByName.isEmpty()) {
+      Entry oldest = selectNextDeletion(newestGeneration);
       long ageSeconds = ages.getAgeSeconds(oldest.fileName());
       double limitBytes =
           Math.min(getLimitBytes(ageSeconds, spaceBytes + jarBytes), spaceBytes - reserveBytes);
@@ -106,46 +118,44 @@ public final class HistoryRetention {
       }
       RecordFiles.delete(disk, oldest.fileName());
       LOG.info("data directory {}: deleted {}, because {}", disk, oldest.fileName(), cause);
-      historyBytes -= oldest.byteCount();
+      removeEntry(oldest.fileName());
       missingFileCount = Math.max(missingFileCount - 1, 0);
     }
-    ages.saveIfDue();
+    ages.saveIfDue(entriesByName.keySet());
     return historyBytes;
   }
 
-  /**
-   * History of a later generation than the newest archive's is not this group's, and goes first.
-   */
-  private List<Entry> listInDeletionOrder() throws IOException {
-    long newestGeneration =
-        new ArchiveCatalog(disk)
-            .listArchives().stream()
-                .mapToLong(it -> ArchiveCatalog.getGeneration(it).number())
-                .max()
-                .orElse(0);
-    return entriesByName.values().stream()
-        .sorted(
-            Comparator.comparing((Entry it) -> it.generation() <= newestGeneration)
-                .thenComparing(OLDEST_FIRST))
-        .toList();
+  /** History of a later generation than {@code newestGeneration} is not this group's. */
+  private Entry selectNextDeletion(long newestGeneration) {
+    return entriesByGeneration.lastKey() > newestGeneration
+        ? requireNonNull(entriesByGeneration.higherEntry(newestGeneration)).getValue().first()
+        : entriesByGeneration.firstEntry().getValue().first();
+  }
+
+  private long findNewestGeneration() throws IOException {
+    return new ArchiveCatalog(disk)
+        .listArchives().stream()
+            .mapToLong(it -> ArchiveCatalog.getGeneration(it).number())
+            .max()
+            .orElse(0);
   }
 
   /** Tells whether a copied segment would leave the reserve free. Blocks. */
   public synchronized boolean hasSpaceForSegment() throws IOException {
-    return disk.getUsableBytes() > computeReserveBytes(disk.listFiles());
+    return disk.getUsableBytes() > computeReserveBytes(disk.getIndex());
   }
 
   /**
    * Tells whether the reserve could double beside {@code jarBytes}, as traffic continues. Blocks.
    */
   public synchronized boolean hasSpaceForPendingJar(long jarBytes) throws IOException {
-    return disk.getUsableBytes() - jarBytes > 2 * computeReserveBytes(disk.listFiles());
+    return disk.getUsableBytes() - jarBytes > 2 * computeReserveBytes(disk.getIndex());
   }
 
-  private double computeReserveBytes(List<String> fileNames) throws IOException {
+  private double computeReserveBytes(FileIndex files) throws IOException {
     double reserveBytes = 2.0 * config.snapshotIntervalBytes();
-    for (String fileName : fileNames) {
-      if (ArchiveCatalog.isArchiveFile(fileName) && !fileName.endsWith(HistoryFile.SUFFIX)) {
+    for (String fileName : files.getOtherNames()) {
+      if (ArchiveCatalog.isArchiveFile(fileName)) {
         reserveBytes += readSize(fileName);
       }
     }
@@ -159,15 +169,48 @@ public final class HistoryRetention {
         : (double) config.historyBytes();
   }
 
-  private void updateEntries(List<String> fileNames) throws IOException {
-    entriesByName.keySet().retainAll(new HashSet<>(fileNames));
-    for (String name : fileNames) {
-      Optional<HistoryFile> added =
-          entriesByName.containsKey(name) ? Optional.empty() : HistoryFile.parseName(name);
-      if (added.isPresent() && ArchiveCatalog.isArchiveFile(name)) {
-        long generation = ArchiveCatalog.getGeneration(added.get().archiveName()).number();
-        entriesByName.put(name, new Entry(name, generation, added.get(), readSize(name)));
+  /** Reads all names only if {@code files} is a new index. */
+  private void updateEntries(FileIndex files) throws IOException {
+    Set<String> historyNames = files.getHistoryNames();
+    boolean isNew = !files.equals(lastIndex);
+    int skippedCount = isNew ? 0 : appliedChangeCount;
+    List<String> changes = files.listHistoryChanges(skippedCount);
+    Set<String> names = new TreeSet<>(changes);
+    if (isNew) {
+      names.addAll(entriesByName.keySet());
+      names.addAll(historyNames);
+    }
+    for (String name : names) {
+      if (!historyNames.contains(name)) {
+        removeEntry(name);
+      } else if (!entriesByName.containsKey(name)) {
+        addEntry(name);
       }
+    }
+    lastIndex = files;
+    appliedChangeCount = skippedCount + changes.size();
+  }
+
+  private void addEntry(String name) throws IOException {
+    HistoryFile file = HistoryFile.parseName(name).orElse(null);
+    if (file != null && ArchiveCatalog.isArchiveFile(name)) {
+      long generation = ArchiveCatalog.getGeneration(file.archiveName()).number();
+      var entry = new Entry(name, generation, file, readSize(name));
+      entriesByName.put(name, entry);
+      entriesByGeneration.computeIfAbsent(generation, _ -> new TreeSet<>(OLDEST_FIRST)).add(entry);
+      historyBytes += entry.byteCount();
+      ages.addFile(name);
+    }
+  }
+
+  private void removeEntry(String name) {
+    Entry entry = entriesByName.remove(name);
+    if (entry != null) {
+      entriesByGeneration.computeIfPresent(
+          entry.generation(),
+          (_, entries) -> entries.remove(entry) && entries.isEmpty() ? null : entries);
+      historyBytes -= entry.byteCount();
+      ages.removeFile(name);
     }
   }
 

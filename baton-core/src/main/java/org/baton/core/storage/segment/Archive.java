@@ -4,15 +4,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.baton.core.platform.Disk;
+import org.baton.core.platform.FileIndex;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.storage.segment.RecordHeader.RecordKind;
 
@@ -40,6 +43,7 @@ public final class Archive {
   private static final String SNAPSHOT = "snapshot";
   private static final String NAME_PATTERN = "[a-z0-9_]+";
   static final String PREFIX_PATTERN = "(" + NAME_PATTERN + ")-(\\d{18})-(\\d{18})\\.";
+  private static final Pattern NAME = Pattern.compile(NAME_PATTERN);
   private static final Pattern FILE_NAME =
       Pattern.compile(PREFIX_PATTERN + "(segment|snapshot)(\\.tmp)?");
 
@@ -52,7 +56,7 @@ public final class Archive {
   }
 
   private Archive(Disk disk, String name, boolean includesHistory) {
-    if (!name.matches(NAME_PATTERN)) {
+    if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException("archive name '" + name + "' is not " + NAME_PATTERN);
     }
     this.disk = disk;
@@ -67,7 +71,7 @@ public final class Archive {
 
   /** Returns the archives that have any file on {@code disk}, ordered by name. */
   public static List<Archive> listAll(Disk disk) throws IOException {
-    return matchFiles(disk)
+    return matchFiles(disk.getIndex().getOtherNames())
         .map(file -> file.group(1))
         .distinct()
         .map(name -> new Archive(disk, name))
@@ -138,7 +142,8 @@ public final class Archive {
 
   /** Returns the position before the oldest retained entry. */
   public ArchivePosition getStart() throws IOException {
-    return requireSegments().getFirst();
+    return findSegmentFrom(0)
+        .orElseThrow(() -> new IOException("archive " + name + " has no segment"));
   }
 
   /** Reads the entries whose slot is after {@code slotIndex}. */
@@ -153,14 +158,13 @@ public final class Archive {
 
   private ArchiveReader openReader(Predicate<ArchivePosition> isSkipped, String description)
       throws IOException {
-    List<ArchivePosition> segments = requireSegments();
-    int firstSegment = (int) segments.stream().takeWhile(isSkipped).count() - 1;
-    if (firstSegment < 0) {
+    ArchivePosition start = findLastSegment(isSkipped).orElse(null);
+    if (start == null) {
       throw new IOException(
           "archive %s starts after %s, and does not contain %s"
-              .formatted(name, segments.getFirst(), description));
+              .formatted(name, getStart(), description));
     }
-    return new ArchiveReader(this, segments.subList(firstSegment, segments.size()), isSkipped);
+    return new ArchiveReader(this, start, isSkipped);
   }
 
   /** Deletes all but the two newest snapshots, and retires the segments that those do not need. */
@@ -207,10 +211,16 @@ public final class Archive {
     disk.syncDirectory();
   }
 
+  /** Tells whether {@code fileName} is that of an incomplete segment or snapshot. */
+  public static boolean isTemporaryFile(String fileName) {
+    return fileName.endsWith(RecordWriter.TEMPORARY_SUFFIX)
+        && FILE_NAME.matcher(fileName).matches();
+  }
+
   /** Frees the space of writes that a crash has interrupted. Nobody may be writing. */
   public void deleteTemporaryFiles() throws IOException {
-    for (Matcher file : matchFiles(disk).toList()) {
-      if (file.group(1).equals(name) && file.group().endsWith(RecordWriter.TEMPORARY_SUFFIX)) {
+    for (Matcher file : matchOwnFiles(disk.getIndex()).toList()) {
+      if (isTemporaryFile(file.group())) {
         disk.deleteFile(file.group());
       }
     }
@@ -219,7 +229,7 @@ public final class Archive {
   /** Deletes all files but the history. */
   public void delete() throws IOException {
     deleteSnapshots();
-    for (Matcher file : matchFiles(disk).filter(file -> file.group(1).equals(name)).toList()) {
+    for (Matcher file : matchOwnFiles(disk.getIndex()).toList()) {
       disk.deleteFile(file.group());
     }
     disk.syncDirectory();
@@ -245,42 +255,44 @@ public final class Archive {
     }
   }
 
+  /** Takes a time that grows with the history, unlike the methods that find one segment. */
   public List<ArchivePosition> listSegments() throws IOException {
-    // In this order, a segment that is being retired is listed at least once.
-    List<ArchivePosition> segments = listPositions(SEGMENT);
-    return Stream.concat(selectHistoryFiles().map(HistoryFile::start), segments.stream())
-        .distinct()
-        .sorted(Comparator.comparingLong(ArchivePosition::slotIndex))
-        .toList();
+    return indexSegments().listAll();
+  }
+
+  /** Returns the first segment that starts at {@code slotIndex} or later. */
+  public Optional<ArchivePosition> findSegmentFrom(long slotIndex) throws IOException {
+    return indexSegments().findFirstFrom(slotIndex);
+  }
+
+  /** Returns the last segment that meets {@code condition}, which must hold for a prefix. */
+  public Optional<ArchivePosition> findLastSegment(Predicate<ArchivePosition> condition)
+      throws IOException {
+    return indexSegments().findLast(condition);
   }
 
   public Optional<HistoryFile> findHistoryFile(ArchivePosition start) throws IOException {
-    return selectHistoryFiles().filter(file -> file.start().equals(start)).findAny();
+    return indexSegments().findHistoryFile(start);
   }
 
-  private Stream<HistoryFile> selectHistoryFiles() throws IOException {
-    List<String> fileNames = includesHistory ? disk.listFiles() : List.of();
-    return fileNames.stream()
-        .filter(fileName -> fileName.startsWith(name + "-"))
-        .flatMap(fileName -> HistoryFile.parseName(fileName).stream());
+  private SegmentIndex indexSegments() throws IOException {
+    FileIndex files = disk.getIndex();
+    return new SegmentIndex(
+        name,
+        listPositions(files, SEGMENT),
+        includesHistory
+            ? FileIndex.selectPrefix(files.getHistoryNames(), name + "-")
+            : Collections.emptyNavigableSet());
   }
 
   /** Returns the positions of the snapshots, oldest first, without verifying them. */
   public List<ArchivePosition> listSnapshots() throws IOException {
-    return listPositions(SNAPSHOT);
+    return listPositions(disk.getIndex(), SNAPSHOT);
   }
 
-  private List<ArchivePosition> requireSegments() throws IOException {
-    List<ArchivePosition> segments = listSegments();
-    if (segments.isEmpty()) {
-      throw new IOException("archive " + name + " has no segment");
-    }
-    return segments;
-  }
-
-  private List<ArchivePosition> listPositions(String kind) throws IOException {
-    return matchFiles(disk)
-        .filter(file -> file.group(1).equals(name) && file.group().endsWith(kind))
+  private List<ArchivePosition> listPositions(FileIndex files, String kind) {
+    return matchOwnFiles(files)
+        .filter(file -> file.group().endsWith(kind))
         .map(Archive::parsePosition)
         .toList();
   }
@@ -289,13 +301,13 @@ public final class Archive {
     return new ArchivePosition(Long.parseLong(file.group(2)), Long.parseLong(file.group(3)));
   }
 
+  private Stream<Matcher> matchOwnFiles(FileIndex files) {
+    return matchFiles(FileIndex.selectPrefix(files.getOtherNames(), name + "-"));
+  }
+
   /** The numbers have a fixed width, so the order of names is the order of positions. */
-  private static Stream<Matcher> matchFiles(Disk disk) throws IOException {
-    return disk.listFiles().stream()
-        .filter(it -> !it.endsWith(HistoryFile.SUFFIX))
-        .sorted()
-        .map(FILE_NAME::matcher)
-        .filter(Matcher::matches);
+  private static Stream<Matcher> matchFiles(NavigableSet<String> fileNames) {
+    return fileNames.stream().map(FILE_NAME::matcher).filter(Matcher::matches);
   }
 
   Disk getDisk() {

@@ -22,8 +22,8 @@ public final class ArchiveReader implements Closeable {
   /** The block records since the last entry, by offset. */
   private final Map<Long, ByteBuffer> recentBlocks = new HashMap<>();
 
-  /** The start positions of the segments that follow the current one. */
-  private List<ArchivePosition> laterSegments;
+  /** The start of the segment that followed the current one before that was read. */
+  private Optional<ArchivePosition> nextSegment;
 
   private RecordReader segment;
   private ArchivePosition position;
@@ -47,17 +47,20 @@ public final class ArchiveReader implements Closeable {
       ByteBuffer payload) {}
 
   /** Where the record of the entry at {@code position} starts in a segment. */
-  public record Bookmark(String segmentName, long offset, ArchivePosition position) {}
+  public record Bookmark(String segmentName, long offset, ArchivePosition position) {
+    public String getArchiveName() {
+      return segmentName.substring(0, segmentName.indexOf('-'));
+    }
+  }
 
-  /** {@code segments} starts with the first segment to read. */
-  ArchiveReader(
-      Archive archive, List<ArchivePosition> segments, Predicate<ArchivePosition> isSkipped)
+  /** {@code start} is that of the first segment to read. */
+  ArchiveReader(Archive archive, ArchivePosition start, Predicate<ArchivePosition> isSkipped)
       throws IOException {
     this.archive = archive;
     this.isSkipped = isSkipped;
-    position = segments.getFirst();
+    position = start;
     syncedPosition = position;
-    laterSegments = segments.subList(1, segments.size());
+    nextSegment = archive.findSegmentFrom(position.slotIndex() + 1);
     segment = archive.openSegment(position);
   }
 
@@ -110,26 +113,34 @@ public final class ArchiveReader implements Closeable {
 
   /** Continues in the next segment, or decides whether this is the true end of the archive. */
   private void leaveSegment() throws IOException {
-    if (segmentEnded && !laterSegments.contains(position)) {
-      // A writer has created it since the last listing.
-      laterSegments =
-          archive.listSegments().stream().filter(start -> !position.isAfter(start)).toList();
+    if (segmentEnded && !isAtNextSegment()) {
+      // A writer has created it since the last lookup.
+      nextSegment = archive.findSegmentFrom(position.slotIndex());
     }
-    if (laterSegments.indexOf(position) == 0) {
+    if (segmentEnded && !isAtNextSegment()) {
+      // The index lacks it if that writer is another process.
+      archive.getDisk().listFiles();
+      nextSegment = archive.findSegmentFrom(position.slotIndex());
+    }
+    if (isAtNextSegment()) {
+      nextSegment = archive.findSegmentFrom(position.slotIndex() + 1);
       RecordReader next = openNextSegment();
       try (RecordReader _ = segment) {
         segment = next;
         syncedPosition = position;
-        laterSegments = laterSegments.subList(1, laterSegments.size());
         segmentEnded = false;
       }
     } else if (segmentEnded) {
       throw createMissingSegmentError();
-    } else if (!laterSegments.isEmpty() || segment.hasLaterSyncProof()) {
+    } else if (nextSegment.isPresent() || segment.hasLaterSyncProof()) {
       throw segment.createInvalidRecordError();
     } else {
       finished = true;
     }
+  }
+
+  private boolean isAtNextSegment() {
+    return nextSegment.equals(Optional.of(position));
   }
 
   private RecordReader openNextSegment() throws IOException {
@@ -142,7 +153,7 @@ public final class ArchiveReader implements Closeable {
 
   /** Retention deletes the oldest segment first, so it never leaves an earlier one. */
   private CorruptFileException createMissingSegmentError() throws IOException {
-    boolean wasDeleted = archive.listSegments().stream().allMatch(start -> start.isAfter(position));
+    boolean wasDeleted = archive.findSegmentFrom(0).stream().allMatch(it -> it.isAfter(position));
     return new CorruptFileException(
         archive.getSegmentName(position),
         wasDeleted

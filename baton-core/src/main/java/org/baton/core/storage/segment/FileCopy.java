@@ -45,11 +45,7 @@ public final class FileCopy {
       Archive archive, ArchivePosition position, ArchivePosition end, OutputStream output)
       throws IOException {
     ArchivePosition last =
-        archive.listSegments().stream()
-            .filter(start -> start.isAfter(position))
-            .findFirst()
-            .filter(end::isAfter)
-            .orElse(end);
+        archive.findSegmentFrom(position.slotIndex() + 1).filter(end::isAfter).orElse(end);
     DataOutputStream data = new DataOutputStream(output);
     try (ArchiveReader reader = archive.readAfterSlot(position.slotIndex())) {
       do {

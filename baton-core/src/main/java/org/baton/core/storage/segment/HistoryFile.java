@@ -3,6 +3,7 @@ package org.baton.core.storage.segment;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.baton.core.platform.FileIndex;
 import org.baton.core.state.ArchivePosition;
 
 /**
@@ -13,7 +14,7 @@ import org.baton.core.state.ArchivePosition;
  *     may have been wrong
  */
 public record HistoryFile(String archiveName, ArchivePosition start, long retiredSeconds) {
-  public static final String SUFFIX = ".history";
+  public static final String SUFFIX = FileIndex.HISTORY_SUFFIX;
 
   private static final Pattern FILE_NAME =
       Pattern.compile(Archive.PREFIX_PATTERN + "(0|[1-9]\\d{0,17})\\" + SUFFIX);
