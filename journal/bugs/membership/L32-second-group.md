@@ -20,8 +20,8 @@ the handlers of `RemovalNotice`, `DurableSlot`, probes, status requests and skip
 | A memory-only group has an id from level 3 on | `Features.groupId` |
 | A rejoin keeps its group | `MemberConfig.previousMembership` |
 
-**Tests.** `SecondGroupTest` has twelve cases, with members of the previous release, a memory-only group before and after level 3, and a forced generation beside its excluded members.
-All twelve fail with the filter, the selection and the rejoin's group disabled. `GroupFilterTest` lists the modules that each kind of frame reaches, and `TcpNetworkTest` checks the tag across a reconnection.
+**Tests.** `SecondGroupTest` has thirteen cases, with members of the previous release, a memory-only group before and after level 3, a forced generation beside its excluded members, and a return to a backup.
+Each fails with the filter, the selection and the rejoin's group disabled. A first version delivered frames in one direction only, which harmed nobody in three of four cases: a removal notice needs a probe from the other side. `GroupFilterTest` lists the modules that each kind of frame reaches, and `TcpNetworkTest` checks the tag across a reconnection.
 One random seed in seven runs beside a `SecondGroup`.
 
 **Cost.** One frame of 30 bytes for each connection, twice for a joiner, and a few comparisons for each received frame. A joiner without shared memory needs one more round trip if its seed is the leader.

@@ -48,6 +48,25 @@ final class SecondGroupTest {
         });
   }
 
+  /** Both generations have the number 2. */
+  @Test
+  void framesAfterAReturnToABackupHaveNoEffectOnTheAbandonedHistory() {
+    RestartScripts.runScript(
+        3,
+        cluster -> {
+          RestartScripts.losePower(cluster, cluster.listRunning());
+          var backups =
+              cluster.getMembers().stream().map(cluster.getDirectories()::copyDirectory).toList();
+          RestartScripts.restartAll(cluster);
+          SecondGroup restored = cluster.createSecondGroup();
+          restored.restartFromBackups(backups);
+
+          assertMisdirectedFramesAreDropped(cluster, restored);
+
+          restored.stopMembers();
+        });
+  }
+
   /** The first seed is the cluster's, and its admission is late. */
   @ParameterizedTest(name = "archive {0}, previous release {1}")
   @CsvSource({"false, false", "true, false", "false, true", "true, true"})
@@ -172,10 +191,14 @@ final class SecondGroupTest {
 
   private static void assertMisdirectedFramesAreDropped(Cluster cluster, SecondGroup second) {
     cluster.forbidEvictions();
+    awaitCondition(cluster, () -> second.countJoinedMembers() == 3, TIMEOUT);
+    // A node answers a probe from a lower epoch with a removal notice.
+    awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
+    int incarnationCount = second.countIncarnations();
     second.misdirectFrames(1);
     cluster.runFor(Duration.ofSeconds(5));
-    assertThat(cluster.listActive()).hasSize(5);
-    assertThat(second.countJoinedMembers()).isEqualTo(3);
+    assertThat(cluster.listActive()).hasSameSizeAs(cluster.getMembers());
+    assertThat(second.countIncarnations()).isEqualTo(incarnationCount);
     assertThat(cluster.sumCounter("foreign_frames")).isGreaterThan(100);
   }
 

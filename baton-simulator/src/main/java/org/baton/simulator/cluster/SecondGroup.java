@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.baton.api.Application;
@@ -65,20 +66,28 @@ public final class SecondGroup {
     sendMessages();
   }
 
-  /**
-   * Starts a generation of the cluster's own group, by force, on a copy of one of its directories.
-   * Only {@link #misdirectFrames} connects the two.
-   */
+  /** Starts a generation of the cluster's own group, by force, on a copy of one directory. */
   public void forceGeneration(SimulatedDisk files) {
-    cluster.getWorld().getNetwork().block((from, to) -> (from < firstIndex) != (to < firstIndex));
-    NodeDisk disk = new NodeDisk(cluster.getWorld());
-    disk.replaceFiles(files);
-    StackMember founder =
-        startMember(firstIndex, createConfig(firstIndex, List.of()), disk, StartMode.JOIN);
+    StackMember founder = startFromCopy(firstIndex, files);
     cluster.runFor(Duration.ofSeconds(1));
     cluster.await(founder.forceRestart());
     IntStream.range(firstIndex + 1, firstIndex + MEMBER_COUNT).forEach(this::joinAt);
     sendMessages();
+  }
+
+  /** Restarts the cluster's own group from {@code backups} of its three directories. */
+  public void restartFromBackups(List<SimulatedDisk> backups) {
+    IntStream.range(0, MEMBER_COUNT)
+        .forEach(offset -> startFromCopy(firstIndex + offset, backups.get(offset)));
+    sendMessages();
+  }
+
+  /** Only {@link #misdirectFrames} connects such a member with the cluster. */
+  private StackMember startFromCopy(int nodeIndex, SimulatedDisk files) {
+    cluster.getWorld().getNetwork().block((from, to) -> (from < firstIndex) != (to < firstIndex));
+    NodeDisk disk = new NodeDisk(cluster.getWorld());
+    disk.replaceFiles(files);
+    return startMember(nodeIndex, createConfig(nodeIndex, listSeeds()), disk, StartMode.JOIN);
   }
 
   /** Starts a member with an empty directory at an address that nobody uses. */
@@ -99,11 +108,13 @@ public final class SecondGroup {
   }
 
   /**
-   * Also delivers {@code share} of this group's frames to a member of the cluster each, as if this
-   * group had admitted that member too. The frames of joins and restarts have their own rules.
+   * Also delivers {@code share} of the frames of each group's current members to a member of the
+   * other, as if both had admitted it. The frames of joins and restarts have their own rules.
    */
   public void misdirectFrames(double share) {
     misdirectedShare = share;
+    listClusterProcesses()
+        .forEach(it -> it.setFrameObserver(frame -> misdirectFrame(frame, this::listOwnProcesses)));
   }
 
   public void stopMembers() {
@@ -120,6 +131,10 @@ public final class SecondGroup {
   /** Returns the nodes whose addresses this group has taken from the cluster. */
   public List<Integer> listSharedIndexes() {
     return membersByIndex.keySet().stream().filter(index -> index < firstIndex).toList();
+  }
+
+  public int countIncarnations() {
+    return incarnations.size();
   }
 
   public long countJoinedMembers() {
@@ -181,7 +196,7 @@ public final class SecondGroup {
             cluster.getCatalog(),
             disk);
     StackMember member = StackMember.start(self, config, new Rejoiner(self), process, mode);
-    process.setFrameObserver(this::misdirectFrame);
+    process.setFrameObserver(frame -> misdirectFrame(frame, this::listClusterProcesses));
     process.start(member);
     membersByIndex.put(nodeIndex, new Incarnation(member, process, config, disk));
     incarnations.add(member);
@@ -213,17 +228,26 @@ public final class SecondGroup {
     }
   }
 
-  private void misdirectFrame(Frame frame) {
+  /** A process that knows no group yet would be right to believe the frame. */
+  private void misdirectFrame(Frame frame, Supplier<List<SimulatedProcess>> targets) {
     int channelId = -ByteBuffer.wrap(frame.header()).getShort(Long.BYTES);
     if (channelId == ChannelIds.ADMISSION
         || channelId == ChannelIds.RESTART
+        || frame.source().getGroupTag().groupId() == 0
         || !random.nextBoolean(misdirectedShare)) {
       return;
     }
-    SimulatedMember target = random.choose(cluster.getMembers());
-    if (target.isActive() && frame.source().getGroupTag().groupId() != 0) {
-      cluster.schedule(0, () -> target.getProcess().receive(frame));
-    }
+    random.sample(targets.get(), 1).stream()
+        .filter(target -> target.isListening() && target.getGroupTag().groupId() != 0)
+        .forEach(target -> cluster.schedule(0, () -> target.receive(frame)));
+  }
+
+  private List<SimulatedProcess> listOwnProcesses() {
+    return membersByIndex.values().stream().map(Incarnation::process).toList();
+  }
+
+  private List<SimulatedProcess> listClusterProcesses() {
+    return cluster.listActive().stream().map(SimulatedMember::getProcess).toList();
   }
 
   /**
