@@ -24,7 +24,7 @@ with 47 members on four CPUs.
 | A lock on the host | The same block, and a new platform interface |
 | Let the second creator give up its node | Chosen. It costs a file that is created and deleted |
 
-**Test.** `SlowJoinTest`. Its first version had 13 failing cases of 23 without the fix.
+**Test.** `SlowJoinTest`. 9 of its 21 cases fail without the fix. With real processes, a creator that was stopped until a second joiner had entered left two nodes in 0.4.0, and one in 2 of 2 runs now.
 
 **What remains.** A joiner that may be admitted still leaves a restored delegate that has been paused for 1.5 s, because the group usually evicts that node with all its
 members. If the delegate resumes first, the host has two nodes. Joiners of 0.4.0 keep a node that they have created, and a leader of 0.4.0 admits two creators.

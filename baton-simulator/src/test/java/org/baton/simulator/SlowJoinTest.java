@@ -95,6 +95,39 @@ final class SlowJoinTest {
   /** The joiner leaves a paused voter's node, which then resumes and executes its admission. */
   @Test
   void learnerThatHasDetachedMayApplyForAnotherNode() {
+    runAfterNamingNode(
+        (cluster, delegate, joiner) -> {
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setInterceptor(
+                  frame -> isApplication(frame, joiner) ? Scripts.dropFrame(frame) : frame);
+          cluster.getFaults().pause(delegate, Duration.ofMillis(1700));
+          cluster.runFor(Duration.ofSeconds(5));
+          cluster.getWorld().getNetwork().setInterceptor(frame -> frame);
+        });
+  }
+
+  /** The group may evict a crashed node, with its learners, in under 1.5 s. */
+  @Test
+  void joinerLeavesACrashedNodeBeforeItsEviction() {
+    runAfterNamingNode(
+        (cluster, delegate, joiner) -> {
+          cluster.getFaults().crash(delegate, false);
+          cluster.runFor(Duration.ofSeconds(1));
+
+          assertThat(cluster.getWorld().findNode(joiner.getSelf().id())).isPresent();
+        });
+  }
+
+  private interface JoinScript {
+    void run(Cluster cluster, SimulatedMember delegate, SimulatedMember joiner);
+  }
+
+  /**
+   * Runs {@code script} as a joiner names a node of one member to the leader. It must then join.
+   */
+  private static void runAfterNamingNode(JoinScript script) {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(12).withHostCount(6),
@@ -105,30 +138,27 @@ final class SlowJoinTest {
           SimulatedMember delegate = cluster.getMembers().get(5);
           SimulatedMember joiner = cluster.getFaults().restart(follower);
           AtomicBoolean hasNamedNode = new AtomicBoolean();
-          AtomicBoolean isDropping = new AtomicBoolean();
           cluster
               .getWorld()
               .getNetwork()
               .setInterceptor(
                   frame -> {
-                    if (frame.source().getSelf().equals(joiner.getSelf())
-                        && Scripts.getChannelId(frame) == ChannelIds.ADMISSION) {
-                      if (isDropping.get()) {
-                        return Scripts.dropFrame(frame);
-                      }
-                      hasNamedNode.set(namesNode(frame, delegate.getSelf().id()));
+                    if (isApplication(frame, joiner) && namesNode(frame, delegate.getSelf().id())) {
+                      hasNamedNode.set(true);
                     }
                     return frame;
                   });
           runEventsUntil(cluster, hasNamedNode::get);
 
-          isDropping.set(true);
-          cluster.getFaults().pause(delegate, Duration.ofMillis(1700));
-          cluster.runFor(Duration.ofSeconds(5));
-          isDropping.set(false);
+          script.run(cluster, delegate, joiner);
 
           awaitCondition(cluster, joiner::isActive, TIMEOUT);
         });
+  }
+
+  private static boolean isApplication(Frame frame, SimulatedMember joiner) {
+    return frame.source().getSelf().equals(joiner.getSelf())
+        && Scripts.getChannelId(frame) == ChannelIds.ADMISSION;
   }
 
   private static boolean namesNode(Frame frame, long nodeId) {

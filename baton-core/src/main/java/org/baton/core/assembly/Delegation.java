@@ -58,6 +58,10 @@ final class Delegation {
 
   /** Undoes {@link #createNode}, for a node that has not entered the group. */
   void abandonNode() {
+    if (term != null) {
+      LOG.info(
+          "{} gives up the node that it has created, because its host has another", local.self());
+    }
     close();
     formerTerms.clear();
   }
