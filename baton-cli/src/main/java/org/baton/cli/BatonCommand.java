@@ -1,6 +1,10 @@
 package org.baton.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.PrintStream;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -93,6 +97,7 @@ public final class BatonCommand {
   boolean versionRequested;
 
   public static void main(String[] arguments) {
+    System.setErr(new PrintStream(System.err, true, UTF_8));
     NameCache.applyNegativeTtl();
     Optional<String> undecodableInput = findUndecodableInput(arguments);
     if (undecodableInput.isPresent()) {
@@ -124,6 +129,7 @@ public final class BatonCommand {
     }
     return createCommandLine(named.isEmpty() ? SUBCOMMANDS : named)
         .setOut(new StandardOutput())
+        .setErr(new PrintWriter(System.err, true, UTF_8))
         .execute(arguments);
   }
 

@@ -72,6 +72,27 @@ class DistributionTest {
   }
 
   @Test
+  void readsAndPrintsUtf8InTheCLocale() throws Exception {
+    String name = "Z\u00fcrich";
+    Files.writeString(
+        installation.directory().resolve("member.toml"),
+        """
+        group = "orders"
+        bind = "127.0.0.1:7800"
+        name = "%1$s"
+        data-directory = "%1$s"
+        seeds = ["127.0.0.1:1"]
+        disable-security = true
+        """
+            .formatted(name));
+    ProcessBuilder command =
+        installation.createCommand("member", "--config=member.toml", "--check");
+    command.environment().put("LC_ALL", "C");
+
+    assertThat(runProcess(0, command)).contains(name).doesNotContain("Z?rich");
+  }
+
+  @Test
   void namesTheMissingJdk() throws Exception {
     Path script = installation.resolve("bin/toolchain.sh");
     Files.writeString(

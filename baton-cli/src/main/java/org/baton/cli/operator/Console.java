@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.ByteBuffer;
-import java.nio.charset.Charset;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -56,12 +55,7 @@ final class Console {
     return json;
   }
 
-  /** Returns the encoding of the argument of {@link #printBytes}. */
-  Charset getCharset() {
-    return command.commandLine().getOut() instanceof StandardOutput ? System.out.charset() : UTF_8;
-  }
-
-  /** Prints text that is escaped already, from the start of a heap buffer to its position. */
+  /** Prints UTF-8 text that is escaped already, from the start of a heap buffer to its position. */
   void printBytes(ByteBuffer text) {
     PrintWriter output = command.commandLine().getOut();
     if (output instanceof StandardOutput) {

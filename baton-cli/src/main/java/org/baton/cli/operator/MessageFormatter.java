@@ -7,7 +7,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
@@ -61,7 +60,6 @@ final class MessageFormatter {
   }
 
   private final boolean isJson;
-  private final Charset charset;
 
   /**
    * For each byte outside a UTF-8 sequence, its printed form in the high bytes, and the length of
@@ -76,9 +74,8 @@ final class MessageFormatter {
   private MessagePosition history = MessagePosition.NONE;
   private String positionPrefix = "";
 
-  MessageFormatter(boolean isJson, Charset charset) {
+  MessageFormatter(boolean isJson) {
     this.isJson = isJson;
-    this.charset = charset;
     for (int value = 0; value < escapes.length; value++) {
       byte[] text = escapeText(new byte[] {(byte) value}, 0, 1);
       escapes[value] = ByteBuffer.wrap(Arrays.copyOf(text, Long.BYTES)).getLong() | text.length;
@@ -138,7 +135,7 @@ final class MessageFormatter {
   private byte[] formatValue(Object value) {
     return isJson
         ? OperatorJson.MAPPER.writeValueAsBytes(value)
-        : PlainText.escape(value).getBytes(charset);
+        : PlainText.escape(value).getBytes(UTF_8);
   }
 
   /** Equivalent to {@link #escapeText}, which is ten times slower. */
@@ -172,7 +169,7 @@ final class MessageFormatter {
   }
 
   private byte[] escapeText(byte[] payload, int start, int end) {
-    return PlainText.escape(new String(payload, start, end - start, UTF_8)).getBytes(charset);
+    return PlainText.escape(new String(payload, start, end - start, UTF_8)).getBytes(UTF_8);
   }
 
   private void addAscii(String text) {

@@ -66,9 +66,7 @@ final class MessagePrinter {
 
   private void submitBatch(Executor executor) {
     MessageFormatter formatter =
-        idleFormatters.isEmpty()
-            ? new MessageFormatter(console.isJson(), console.getCharset())
-            : idleFormatters.pop();
+        idleFormatters.isEmpty() ? new MessageFormatter(console.isJson()) : idleFormatters.pop();
     List<Line> batchLines = lines;
     lastWrite =
         CompletableFuture.supplyAsync(() -> formatter.formatLines(batchLines), executor)

@@ -5,20 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.nio.charset.Charset;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.baton.api.MessagePosition;
 import org.baton.api.Peer;
 import org.baton.core.text.PlainText;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class MessageFormatterTest {
-  @ParameterizedTest
-  @ValueSource(strings = {"UTF-8", "US-ASCII"})
-  void escapesAPayloadLikePlainText(Charset charset) {
-    var formatter = new MessageFormatter(/* isJson= */ false, charset);
+  @Test
+  void escapesAPayloadLikePlainText() {
+    var formatter = new MessageFormatter(/* isJson= */ false);
     var random = new SplittableRandom(1);
     var sender = new Peer(1, "gateway", "host", "host:7800");
     for (int round = 0; round < 10_000; round++) {
@@ -29,7 +26,7 @@ class MessageFormatterTest {
       ByteBuffer text = formatter.formatLines(List.of(line));
 
       String expected = PlainText.escape("7 " + sender + " 3 " + new String(payload, UTF_8)) + "\n";
-      assertThat(text.flip()).isEqualTo(ByteBuffer.wrap(expected.getBytes(charset)));
+      assertThat(text.flip()).isEqualTo(ByteBuffer.wrap(expected.getBytes(UTF_8)));
     }
   }
 
