@@ -159,7 +159,8 @@ final class FullLogTest {
                       .asString()
                       .contains("shared memory directory");
 
-                  cluster.getWorld().allowLogExtensions();
+                  // Too little for a quarter of the log beside twice the block.
+                  SharedMemoryScripts.getFirstNode(cluster).setSpareBytes(1_650_000);
                   awaitAcceptance(cluster, List.of(sender), 1);
                 });
 

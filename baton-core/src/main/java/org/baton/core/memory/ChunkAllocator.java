@@ -99,7 +99,9 @@ final class ChunkAllocator {
     long initialCount = region.getWord(Layout.LOG_CHUNK_COUNT);
     long extensionCount = region.getWord(Layout.EXTENSION_CHUNK_COUNT);
     int firstIndex = (int) (initialCount + extensionCount);
+    // An allocation that fails would first fill the directory, for all of its users.
     if (initialCount == 0
+        || chunkCount * chunkBytes > region.readFreeBytes()
         || firstIndex + chunkCount > Layout.MAX_CHUNK_COUNT
         || !region.allocate(
             Layout.getChunkAddress(firstIndex, chunkBytes), chunkCount * chunkBytes)) {

@@ -58,7 +58,7 @@ public final class InProcessNode {
   private final TreeMap<Long, Entry> entries = new TreeMap<>();
   private final Map<Integer, Region> regionsBySlot = new HashMap<>();
   private volatile long logBytes = NodeRegion.DEFAULT_LOG_BYTES;
-  private volatile boolean isLogExtensible = true;
+  private volatile long spareBytes = Long.MAX_VALUE;
 
   /**
    * Creates a shared node, whose members all read {@code clock}. Without an {@code interner} for
@@ -110,9 +110,9 @@ public final class InProcessNode {
     }
   }
 
-  /** With false, the host has no memory to extend the log, as if its directory were full. */
-  public void setLogExtensible(boolean isExtensible) {
-    isLogExtensible = isExtensible;
+  /** Limits the size of each extension of the log, like the free space of a directory. */
+  public void setSpareBytes(long byteCount) {
+    spareBytes = byteCount;
   }
 
   /** Returns the size of the entries that have not been overwritten. */
@@ -219,10 +219,12 @@ public final class InProcessNode {
     }
 
     @Override
+    public long readFreeBytes() {
+      return spareBytes;
+    }
+
+    @Override
     public boolean allocate(long address, long byteCount) {
-      if (!isLogExtensible && address > Layout.getChunkAddress(0, chunkBytes)) {
-        return false;
-      }
       thread.onAllocated(byteCount);
       return true;
     }

@@ -45,6 +45,9 @@ public interface NodeRegion {
 
   boolean compareAndSetWord(int index, long expected, long value);
 
+  /** Returns the memory that {@link #allocate} can still get. */
+  long readFreeBytes();
+
   /** Backs a range with memory, and keeps its entries. Returns false if there is not enough. */
   boolean allocate(long address, long byteCount);
 

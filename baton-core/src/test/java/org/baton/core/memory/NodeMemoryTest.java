@@ -286,7 +286,7 @@ class NodeMemoryTest {
   void exhaustedMemoryRefusesOptionalRecordsFirst() {
     reader.close();
     node.setLogCapacityBytes(40 * CHUNK_BYTES);
-    node.setLogExtensible(false);
+    node.setSpareBytes(0);
 
     assertThat(Stream.of(Reserve.values()).map(this::fillChunks)).containsExactly(32, 0, 8);
     assertThatThrownBy(() -> appendRecord(writer, 5, 8))

@@ -131,6 +131,11 @@ final class MappedRegion implements NodeRegion {
   }
 
   @Override
+  public long readFreeBytes() {
+    return file.readFreeBytes();
+  }
+
+  @Override
   public boolean allocate(long address, long byteCount) {
     return file.allocateRange(DATA_OFFSET + address, byteCount);
   }

@@ -90,7 +90,7 @@ public final class World {
             hasCosts() ? interner::internBytes : null,
             events::getNanos);
     node.setLogCapacityBytes(logBytes.getAsLong());
-    node.setLogExtensible(areLogsExtensible);
+    node.setSpareBytes(areLogsExtensible ? Long.MAX_VALUE : 0);
     nodesById.put(nodeId, node);
     return node;
   }
@@ -113,7 +113,7 @@ public final class World {
    */
   public void allowLogExtensions() {
     areLogsExtensible = true;
-    nodesById.values().forEach(node -> node.setLogExtensible(true));
+    nodesById.values().forEach(node -> node.setSpareBytes(Long.MAX_VALUE));
   }
 
   /** Returns the memory of a node, unless it is private. */

@@ -548,7 +548,8 @@ public final class NodeLog implements BlockLog {
       return;
     }
     // A record takes at most twice its size.
-    if (writer.tryExtendLog(2 * byteCount + space.totalBytes() / 4)) {
+    if (writer.tryExtendLog(2 * byteCount + space.totalBytes() / 4)
+        || writer.tryExtendLog(2 * byteCount + memory.getChunkBytes())) {
       refusal.reset();
     } else if (refusal.pollReport()) {
       LOG.warn(
