@@ -1,5 +1,10 @@
 package org.baton.simulator;
 
+import org.baton.simulator.cluster.ClusterSettings;
+import org.jspecify.annotations.Nullable;
+import org.baton.spi.ModuleFactory;
+import org.baton.core.platform.ModuleLoader;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -105,6 +110,42 @@ final class SwapRequestTest {
           assertThat(submit(cluster, REQUEST)).isEqualTo(completed);
           assertThat(submit(cluster, unknown).reason()).contains("expired");
         });
+  }
+
+  /** With one host or two, the delegate's node has half of the voters or more. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void followersOverruleTheClockOfTheirDelegate(int hostCount) {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(5).withHostCount(hostCount),
+        cluster -> {
+          Scripts.getLeader(cluster)
+              .getProcess()
+              .setModuleLoader(new ExpiringLoader(cluster.getCatalog()));
+
+          SwapRecord swap = Scripts.swap(cluster, FIRST);
+
+          assertThat(swap.state()).as(swap.reason()).isEqualTo(State.COMPLETED);
+        });
+  }
+
+  /** Belongs to a member whose clock is ahead of every signature's expiry. */
+  private record ExpiringLoader(ModuleLoader loader) implements ModuleLoader {
+    @Override
+    public ModuleFactory load(ModuleSpec spec, @Nullable Artifact artifact) throws Refused {
+      return loader.load(spec, artifact);
+    }
+
+    @Override
+    public void verifyJar(String hash, List<SwapRequest> requests) throws Refused {
+      loader.verifyJar(hash, requests);
+    }
+
+    @Override
+    public Optional<Grant> authorize(SwapRequest request) throws Refused {
+      throw new Expired(new Refused("the request expired"));
+    }
   }
 
   @Test

@@ -132,7 +132,8 @@ final class SwapVoter {
     if (refusal != null) {
       return new Command.AbortSwap(swapId, refusal, comparisons);
     }
-    boolean hasPassed = swap.isInTrial() ? trialPassed : prepared;
+    // A delegate whose clock finds the signature expired loads once the approvals overrule it.
+    boolean hasPassed = swap.isInTrial() ? trialPassed : prepared || isExpiredOnDelegate();
     List<Long> ownIds = hasPassed ? selectOwnApprovals(swap, voterIds, preparedIds) : List.of();
     collector.updateSwap(swap, membership);
     if (!isLeader) {
@@ -180,6 +181,12 @@ final class SwapVoter {
     provenNanos = Map.of();
     trialPassed = false;
     refusal = null;
+  }
+
+  private boolean isExpiredOnDelegate() {
+    return findPreparation(members.getDelegateReport())
+        .filter(it -> it.result() == SwapPreparation.Result.EXPIRED)
+        .isPresent();
   }
 
   private boolean hasTimedOut() {
