@@ -50,6 +50,20 @@ class ProcessEnvironmentTest {
   }
 
   @Test
+  void killedMemberLeavesNoNativeLibrary() throws Exception {
+    Process founder = createFounder(directory, "--json").start();
+    try {
+      var firstLine = new FutureTask<>(founder.inputReader()::readLine);
+      Thread.ofPlatform().start(firstLine);
+      assertThat(firstLine.get(60, SECONDS)).contains("address");
+    } finally {
+      founder.destroyForcibly().waitFor();
+    }
+
+    assertThat(directory).isDirectoryNotContaining("glob:**.so*");
+  }
+
+  @Test
   void swapsSendsAndStopsWhileItsLogPipeIsFull() throws Exception {
     Process founder =
         wrapInShell(

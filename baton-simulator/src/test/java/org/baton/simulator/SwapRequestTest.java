@@ -1,10 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.simulator.cluster.ClusterSettings;
-import org.jspecify.annotations.Nullable;
-import org.baton.spi.ModuleFactory;
-import org.baton.core.platform.ModuleLoader;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +7,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.baton.api.Artifact;
@@ -20,8 +16,12 @@ import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRecord.State;
 import org.baton.api.SwapRequest;
+import org.baton.core.platform.ModuleLoader;
 import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.spi.ModuleFactory;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

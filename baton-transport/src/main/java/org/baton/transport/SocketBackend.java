@@ -15,6 +15,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,6 +30,10 @@ enum SocketBackend {
 
   private static final Logger LOGGER = PlainTextLogger.getLogger(SocketBackend.class);
   private static final int IPPROTO_TCP = 6;
+  private static final int SOL_SOCKET = 1;
+  private static final int SO_PRIORITY = 12;
+  private static final int TC_PRIO_BULK = 2;
+  private static final int CS1_TYPE_OF_SERVICE = 0x20;
   private static final int TCP_CONGESTION = 13;
   private static final int TCP_RTO_MIN_US = 45;
   private static final int MIN_RETRANSMISSION_TIMEOUT_MICROS = 20_000;
@@ -91,6 +96,16 @@ enum SocketBackend {
     } catch (IOException | ChannelException e) {
       LOGGER.trace("CUBIC is absent, or not in net.ipv4.tcp_allowed_congestion_control", e);
     }
+  }
+
+  /** Selects DSCP CS1, and Linux's lowest band: a queue sends the group's own packets first. */
+  static void markAsBulk(Channel channel) {
+    channel.config().setOption(ChannelOption.IP_TOS, CS1_TYPE_OF_SERVICE);
+    // The type of service has reset the priority. Other backends ignore this option.
+    channel
+        .config()
+        .setOption(
+            new IntegerUnixChannelOption("SO_PRIORITY", SOL_SOCKET, SO_PRIORITY), TC_PRIO_BULK);
   }
 
   /** Probes a silent connection. The stall timeout then counts from the last received packet. */

@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -40,9 +39,6 @@ public final class SubscriberLoop implements Scheduler, AutoCloseable {
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(10);
 
   private static final int KEEP_ALIVE_SECONDS = 10;
-
-  /** DSCP CS1, and Linux's lowest band: a queue sends the group's own packets first. */
-  private static final int BULK_TYPE_OF_SERVICE = 0x28;
 
   /** A subscriber is no member, so the peer in its hello is a placeholder. */
   private static final Peer SUBSCRIBER = new Peer(-1, "subscriber", "", "");
@@ -132,7 +128,7 @@ public final class SubscriberLoop implements Scheduler, AutoCloseable {
   /** Takes an accepted channel from the protocol thread, which calls this after the handshake. */
   void adoptChannel(Channel channel, SubscriberLink.Listener listener) {
     channel.config().setAutoRead(false);
-    channel.config().setOption(ChannelOption.IP_TOS, BULK_TYPE_OF_SERVICE);
+    SocketBackend.markAsBulk(channel);
     channel
         .deregister()
         .addListener(

@@ -1,7 +1,14 @@
 package org.baton.core.block;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.github.luben.zstd.ZstdException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import org.baton.api.Compression;
@@ -24,6 +31,22 @@ public final class Compressors {
   public static void loadLibraries() {
     Zstandard.loadLibrary();
     var _ = LZ4Factory.fastestInstance();
+    deleteExtractedLz4Library();
+  }
+
+  /** LZ4 deletes its copy only in a shutdown hook, and tells nobody its name. */
+  private static void deleteExtractedLz4Library() {
+    try {
+      String mappings = Files.readString(Path.of("/proc/self/maps"), ISO_8859_1);
+      Matcher name = Pattern.compile("liblz4-java-\\d+\\.so").matcher(mappings);
+      if (name.find()) {
+        Path directory = Path.of(System.getProperty("java.io.tmpdir"));
+        Files.deleteIfExists(directory.resolve(name.group()));
+        Files.deleteIfExists(directory.resolve(name.group() + ".lck"));
+      }
+    } catch (IOException _) {
+      // The shutdown hook remains, as on a system without /proc.
+    }
   }
 
   /** Returns a capacity that holds the compressed form of any {@code byteCount} bytes. */
