@@ -8,7 +8,7 @@ The figures are virtual seconds until all members are in a view, from one simula
 | Fixed rates (0.4.0) | None in 60 s | None in 60 s | |
 | Poll once a second in large groups (the tester's diagnosis and figure) | Not run | 10 s | Still an open loop, which a larger or slower group saturates. Each step waits for a poll |
 | One outstanding request, an interval of 5 ms per member, and changes sent at once | 6 s | 6 s | Chosen |
-| The same, and an interval of eight response times | 6 s | Not run | Chosen. At 1,500 us per frame the first generation was no longer superseded within 90 s, but neither version reached a view |
+| The same, and an interval of eight response times | 6 s, and 7 s with the fix of H88 | 7 s with the fix of H88 | Chosen. At 1,500 us per frame the first generation was no longer superseded within 90 s, but neither version reached a view |
 | Only the candidate sends requests | Not built | | It would halve the candidate's polls. But `baton status` and a force need the archives' inventories on every member, and 0.4.0 members poll anyway |
 
 A closed loop alone bounds the backlog, but keeps the destination saturated. The interval per member makes the request rate at an archive about 200 a second for any size.

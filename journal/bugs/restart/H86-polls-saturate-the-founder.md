@@ -22,10 +22,10 @@ No quorum rule and no message changed, so `model/restart.pml` is unchanged.
 
 | Run | 0.4.0 | Fixed |
 | --- | --- | --- |
-| 103 real members, archives with `-Xint` | No view in 60 s, about 10,000 connections | First view after 16 s, 1,823 connections |
-| Simulated, 100 members, 400 us per frame | No view in 60 s | 6 s |
-| The same at 60 us | 4 s, 55,516 frames | 4 s, 22,221 frames |
-| Simulated, 400 members, 100 us per frame | No view in 60 s | 6 s |
+| 103 real members, archives with `-Xint` | No view in 60 s, about 10,000 connections | First view after 12, 15 (after a shutdown) and 16 s, with 1,561 to 2,273 connections |
+| Simulated, 100 members, 400 us per frame | No view in 60 s | 7 s |
+| The same at 60 us | 4 s, 55,516 frames | 4 s, 21,044 frames |
+| Simulated, 400 members, 100 us per frame | No view in 60 s | 7 s |
 
 **Cost.** A candidate whose machine dies silently is replaced after 8.2 s in a group of 400, and not 2.5 s. A host that returns from a partition
 is asked again within 0.8 s in a small group, and not 0.1 s.
