@@ -32,6 +32,7 @@ import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.api.ZoneStatus;
 import org.baton.core.assembly.ManagedMember;
+import org.baton.core.assembly.SettingRequest;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.block.Compressors;
 import org.baton.core.latency.LatencyHistogram;
@@ -42,7 +43,6 @@ import org.baton.core.member.send.PipelinedSender;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
 import org.baton.core.state.GroupState;
-import org.baton.core.state.Setting;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.admin.AdminServer;
 import org.baton.runtime.disk.FileDisk;
@@ -319,8 +319,8 @@ final class RuntimeMember implements ManagedMember {
   }
 
   @Override
-  public CompletableFuture<Optional<String>> requestSetting(Setting setting, String requester) {
-    return member.requestSetting(setting, requester);
+  public CompletableFuture<SettingRequest.Result> advanceSetting(SettingRequest request) {
+    return member.advanceSetting(request);
   }
 
   @Override

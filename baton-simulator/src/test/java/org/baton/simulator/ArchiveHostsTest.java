@@ -165,7 +165,7 @@ final class ArchiveHostsTest {
   }
 
   private static Optional<String> requestSetting(Cluster cluster, Setting setting) {
-    return cluster.await(cluster.listActive().getFirst().requestSetting(setting));
+    return SettingScripts.requestSetting(cluster, cluster.listActive().getFirst(), setting);
   }
 
   private static void awaitArchiveHosts(Cluster cluster, String... expectedHosts) {

@@ -14,12 +14,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.MemberStatus;
+import org.baton.core.assembly.SettingRequest;
+import org.baton.core.member.join.FoundingSettings;
+import org.baton.core.platform.Release;
+import org.baton.core.state.GroupSettings;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Setting;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code baton config set} and {@code baton drain}, under load. */
 final class GroupSettingsTest {
@@ -111,8 +117,85 @@ final class GroupSettingsTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void revertFollowsAChangeThatIsNotDurableYet(int level) {
+    runScript(
+        RestartScripts.createSettings(4).withRelease(new Release("test", 1, level)),
+        cluster -> {
+          SimulatedMember member = cluster.listActive().getLast();
+          listArchiving(cluster)
+              .subList(0, 2)
+              .forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofSeconds(4)));
+
+          for (int size : List.of(2, 3)) {
+            assertThat(
+                    SettingScripts.requestSetting(
+                        cluster, member, new Setting.ArchiveSize(size), Duration.ofMillis(500)))
+                .isEqualTo(new SettingRequest.Pending());
+          }
+          cluster.runFor(Duration.ofSeconds(5));
+
+          assertThat(listChanges(member))
+              .containsExactly("config set archive-members 2", "config set archive-members 3");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void isolatedMemberDoesNotConfirmAValueThatTheGroupHasChanged(int level) {
+    runScript(
+        RestartScripts.createSettings(5).withRelease(new Release("test", 1, level)),
+        cluster -> {
+          SimulatedMember isolated = Scripts.listOrdinary(cluster).getLast();
+          cluster.getFaults().partition(List.of(isolated), false, Duration.ofSeconds(10));
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          assertThat(SettingScripts.requestSetting(cluster, leader, new Setting.ArchiveSize(2)))
+              .isEmpty();
+
+          assertThat(
+                  SettingScripts.requestSetting(
+                      cluster, isolated, new Setting.ArchiveSize(3), Duration.ofMillis(300)))
+              .isEqualTo(new SettingRequest.Pending());
+        });
+  }
+
+  @Test
+  void delayedRequestDoesNotUndoALaterOneForTheValueInForce() {
+    runScript(
+        4,
+        cluster -> {
+          SimulatedMember member = cluster.listActive().getFirst();
+          var delayed = new SettingRequest(0, new Setting.ArchiveSize(2), "operator");
+
+          changeSetting(cluster, new Setting.ArchiveSize(3));
+
+          assertThat(SettingScripts.pollRequest(cluster, member, delayed, TIMEOUT))
+              .isEqualTo(new SettingRequest.Outdated(1));
+          assertThat(listChanges(member)).containsExactly("config set archive-members 3");
+        });
+  }
+
+  @Test
+  void settingTheFoundingValueOverridesJoiners() {
+    runScript(
+        3,
+        cluster -> {
+          changeSetting(cluster, new Setting.ArchiveSize(3));
+
+          GroupState state = cluster.listActive().getLast().findDurableState().orElseThrow();
+          assertThat(new FoundingSettings(5, List.of()).findConflict(state)).isEmpty();
+        });
+  }
+
+  private static List<String> listChanges(SimulatedMember member) {
+    return member.findDurableState().orElseThrow().settings().changes().stream()
+        .map(GroupSettings.Change::command)
+        .toList();
+  }
+
   private static Optional<String> requestSetting(Cluster cluster, Setting setting) {
-    return cluster.await(cluster.listActive().getLast().requestSetting(setting));
+    return SettingScripts.requestSetting(cluster, cluster.listActive().getLast(), setting);
   }
 
   private static void changeSetting(Cluster cluster, Setting setting) {

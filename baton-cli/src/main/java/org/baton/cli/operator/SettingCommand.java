@@ -50,7 +50,7 @@ abstract class SettingCommand extends AdminCommand {
     checkRequest(report);
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     try {
-      client.changeSetting(getSetting(), timeout);
+      client.changeSetting(getSetting(), report.settings().revision(), timeout);
       while (true) {
         MemberReport latest = client.getStatus();
         Optional<String> pending =

@@ -14,7 +14,6 @@ import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.send.PipelinedSender;
 import org.baton.core.state.GroupState;
-import org.baton.core.state.Setting;
 import org.baton.core.state.UpgradeStatus;
 
 /**
@@ -101,6 +100,6 @@ public interface ManagedMember extends Member {
    */
   CompletableFuture<Optional<String>> requestLevel(int level, String requester);
 
-  /** Like {@link #requestLevel}, until {@link #findDurableState} has {@code setting}. */
-  CompletableFuture<Optional<String>> requestSetting(Setting setting, String requester);
+  /** Performs the next step of {@code request}, which belongs to this member from then on. */
+  CompletableFuture<SettingRequest.Result> advanceSetting(SettingRequest request);
 }

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.baton.api.Application;
 import org.baton.api.Departure;
@@ -48,7 +47,6 @@ import org.baton.core.stack.HandlerGuard;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Removal;
-import org.baton.core.state.Setting;
 import org.baton.core.state.Zones;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
@@ -383,35 +381,42 @@ public final class StackMember implements ManagedMember {
 
   @Override
   public CompletableFuture<Optional<String>> requestLevel(int level, String requester) {
-    return submitUnlessRefused(
-        state -> state.getLevel() >= level ? Optional.empty() : state.findLevelRefusal(level),
-        state -> new Command.RaiseLevel(state.getEpoch(), level, requester));
+    return driver
+        .getPendingCalls()
+        .submitCall(result -> result.accept(submitLevel(level, requester)));
+  }
+
+  private Optional<String> submitLevel(int level, String requester) {
+    GroupState state = driver.getStatusPublisher().findExecutedState().orElse(null);
+    if (state == null) {
+      return Optional.of(self + " has not joined a group");
+    }
+    Optional<String> refusal =
+        state.getLevel() >= level ? Optional.empty() : state.findLevelRefusal(level);
+    if (refusal.isEmpty()) {
+      submitCommand(new Command.RaiseLevel(state.getEpoch(), level, requester));
+    }
+    return refusal;
   }
 
   @Override
-  public CompletableFuture<Optional<String>> requestSetting(Setting setting, String requester) {
-    return submitUnlessRefused(
-        state -> setting.isInForce(state) ? Optional.empty() : state.findSettingRefusal(setting),
-        state -> new Command.ChangeSetting(state.settings().revision(), setting, requester));
+  public CompletableFuture<SettingRequest.Result> advanceSetting(SettingRequest request) {
+    return driver.getPendingCalls().submitCall(result -> result.accept(runSettingStep(request)));
   }
 
-  private CompletableFuture<Optional<String>> submitUnlessRefused(
-      Function<GroupState, Optional<String>> findRefusal,
-      Function<GroupState, Command> createCommand) {
-    return driver
-        .getPendingCalls()
-        .submitCall(
-            result -> {
-              GroupState state = driver.getStatusPublisher().findExecutedState().orElse(null);
-              Optional<String> refusal =
-                  state == null
-                      ? Optional.of(self + " has not joined a group")
-                      : findRefusal.apply(state);
-              if (state != null && refusal.isEmpty()) {
-                modules.node().submit(new NodeRequest.Submit(createCommand.apply(state)));
-              }
-              result.accept(refusal);
-            });
+  private SettingRequest.Result runSettingStep(SettingRequest request) {
+    GroupState executed =
+        request.passBarrier(driver.getStatusPublisher().getBarrierSequence())
+            ? modules.node().getConsumer().findState()
+            : null;
+    GroupState durable = findDurableState().orElse(null);
+    return executed == null || durable == null
+        ? new SettingRequest.Pending()
+        : request.advance(executed, durable.settings(), this::submitCommand);
+  }
+
+  private void submitCommand(Command command) {
+    modules.node().submit(new NodeRequest.Submit(command));
   }
 
   @Override

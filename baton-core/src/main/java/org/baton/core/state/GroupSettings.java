@@ -19,6 +19,15 @@ public record GroupSettings(
   /** A change that has been in force since the message with {@code index}. */
   public record Change(long revision, String command, long index, String requester) {}
 
+  /** Tells whether {@code command}, or an equal one, is among the latest changes. */
+  public boolean hasApplied(Command.ChangeSetting command) {
+    return changes.stream()
+        .anyMatch(
+            it ->
+                it.revision() == command.revision() + 1
+                    && it.command().equals(command.setting().describe()));
+  }
+
   GroupSettings addChange(Setting setting, long index, String requester) {
     List<String> hosts = new ArrayList<>(drainedHosts);
     if (setting instanceof Setting.HostDrain(String host, boolean isDrained)) {

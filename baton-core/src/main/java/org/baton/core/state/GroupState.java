@@ -22,6 +22,8 @@ public record GroupState(
     ShutdownPhase shutdown,
     Features features,
     GroupSettings settings) {
+  private static final int REPEATED_SETTING_LEVEL = 3;
+
   public GroupState(Membership membership, Deployment deployment, Optional<Durability> durability) {
     this(
         membership,
@@ -123,14 +125,23 @@ public record GroupState(
     return findRefusal().or(() -> UpgradeStatus.of(this).findConflict(level));
   }
 
+  /**
+   * Tells whether a {@link Command.ChangeSetting} would be skipped, because its value is in force.
+   * From level 3 it is recorded, which voids every delayed command for the same revision.
+   */
+  public boolean ignoresSetting(Setting setting) {
+    return getLevel() < REPEATED_SETTING_LEVEL && setting.isInForce(this);
+  }
+
   /** Explains why a member does not submit a {@link Command.ChangeSetting}. */
   public Optional<String> findSettingRefusal(Setting setting) {
-    return findSettingConflict(setting).or(() -> setting.findRisk(this));
+    return findSettingConflict(setting)
+        .or(() -> setting.findRisk(this).filter(_ -> !setting.isInForce(this)));
   }
 
   /** Explains why a {@link Command.ChangeSetting} would have no effect. */
   Optional<String> findSettingConflict(Setting setting) {
-    return findRefusal().or(() -> setting.findConflict(this));
+    return findRefusal().or(() -> setting.findConflict(this).filter(_ -> !setting.isInForce(this)));
   }
 
   private Optional<String> findRefusal() {

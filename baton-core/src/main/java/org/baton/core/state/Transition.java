@@ -80,7 +80,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
               new GroupState(
                   membership, current.deployment(), views.build(), shutdown, features, settings);
           if (revision == settings.revision()
-              && !setting.isInForce(state)
+              && !state.ignoresSetting(setting)
               && state.findSettingConflict(setting).isEmpty()) {
             settings = settings.addChange(setting, orderedIndex, requester);
             if (setting instanceof Setting.ArchiveSize(int memberCount)) {

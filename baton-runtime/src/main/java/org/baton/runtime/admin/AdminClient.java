@@ -9,8 +9,10 @@ import java.security.KeyPairGenerator;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -19,7 +21,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.baton.api.Credentials;
 import org.baton.api.Departure;
@@ -283,27 +288,65 @@ public final class AdminClient {
         .status();
   }
 
-  /** Like {@link #raiseLevel}. */
-  public void changeSetting(Setting setting, Duration timeout)
+  /**
+   * Like {@link #raiseLevel}. Each attempt names the revision of the settings that it follows, so
+   * one that a paused member still has cannot undo a change that is made after this call.
+   *
+   * @param revision the latest known one
+   */
+  public void changeSetting(Setting setting, long revision, Duration timeout)
       throws RefusedException, UnavailableException {
+    var expectedRevision = new AtomicLong(revision);
     askAnyMember(
-        new AdminMessage.ChangeSetting(setting), AdminMessage.SettingChanged.class, timeout);
+        () -> new AdminMessage.ChangeSetting(setting, Optional.of(expectedRevision.get())),
+        reply -> {
+          if (reply instanceof AdminMessage.SettingsOutdated(long latestRevision)) {
+            expectedRevision.set(latestRevision);
+            return true;
+          }
+          return false;
+        },
+        AdminMessage.SettingChanged.class,
+        timeout);
   }
 
   private <T> T askAnyMember(AdminMessage request, Class<T> replyType, Duration timeout)
       throws RefusedException, UnavailableException {
+    return askAnyMember(() -> request, _ -> false, replyType, timeout);
+  }
+
+  /** A reply that {@code requiresRetry} leads to a new request to the same member. */
+  private <T> T askAnyMember(
+      Supplier<AdminMessage> createRequest,
+      Predicate<AdminMessage> requiresRetry,
+      Class<T> replyType,
+      Duration timeout)
+      throws RefusedException, UnavailableException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Map<String, String> failures = new LinkedHashMap<>();
-    for (String address : addresses) {
+    Deque<String> remainingAddresses = new ArrayDeque<>(addresses);
+    boolean hasUnansweredRequest = false;
+    while (!remainingAddresses.isEmpty()) {
       Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
       if (remaining.isNegative()) {
         break;
       }
-      try (AdminConnection connection = sendRequest(address, request)) {
-        return awaitReply(connection, replyType, remaining);
-      } catch (RefusedException e) {
-        throw e;
+      String address = remainingAddresses.remove();
+      boolean isSent = false;
+      try (AdminConnection connection = sendRequest(address, createRequest.get())) {
+        isSent = true;
+        AdminMessage reply = awaitReply(connection, AdminMessage.class, remaining);
+        if (!requiresRetry.test(reply)) {
+          return castReply(reply, replyType);
+        }
+        failures.put(address, "another request was ordered first");
+        remainingAddresses.addFirst(address);
       } catch (IOException e) {
+        // The group may have an earlier request, so a later refusal is not final.
+        if (e instanceof RefusedException refusal && !hasUnansweredRequest) {
+          throw refusal;
+        }
+        hasUnansweredRequest |= isSent;
         failures.put(address, describeFailure(e));
       }
     }

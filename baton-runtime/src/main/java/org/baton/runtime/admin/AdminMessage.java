@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
@@ -106,8 +107,18 @@ sealed interface AdminMessage {
 
   record LevelRaised(UpgradeStatus status) implements AdminMessage {}
 
-  /** Answered by periodic {@link Heartbeat}, and by {@link SettingChanged} once that is durable. */
-  record ChangeSetting(Setting setting) implements AdminMessage {}
+  /**
+   * Answered by periodic {@link Heartbeat}, and by {@link SettingChanged} once that is durable, or
+   * by {@link SettingsOutdated}.
+   *
+   * @param expectedRevision that of the group's settings; if absent, any revision is changed
+   */
+  record ChangeSetting(Setting setting, @Since(3) Optional<Long> expectedRevision)
+      implements AdminMessage {}
+
+  /** The request had no effect, because the settings have reached {@code revision}. */
+  @Since(3)
+  record SettingsOutdated(long revision) implements AdminMessage {}
 
   record SettingChanged() implements AdminMessage {}
 

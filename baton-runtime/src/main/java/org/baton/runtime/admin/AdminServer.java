@@ -5,23 +5,21 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.baton.api.MemberStatus;
 import org.baton.api.PendingRestart;
 import org.baton.api.SwapRecord;
 import org.baton.core.assembly.ManagedMember;
+import org.baton.core.assembly.SettingRequest;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.transfer.JarLibrary;
 import org.baton.core.platform.Release;
-import org.baton.core.state.GroupState;
-import org.baton.core.state.Setting;
 import org.baton.core.text.PlainText;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.loader.JarModuleLoader;
@@ -88,18 +86,8 @@ public final class AdminServer implements Consumer<AdminConnection> {
         case AdminMessage.RetireName(String name) -> retireName(name, connection);
         case AdminMessage.Tail() -> streamMessages(connection);
         case AdminMessage.Evict request -> requestEviction(request, connection);
-        case AdminMessage.RaiseLevel(int level) ->
-            repeatRequest(
-                    state -> state.getLevel() >= level,
-                    requester -> member.requestLevel(level, requester),
-                    connection)
-                .orElseGet(() -> new AdminMessage.LevelRaised(member.getUpgradeStatus()));
-        case AdminMessage.ChangeSetting(Setting setting) ->
-            repeatRequest(
-                    setting::isInForce,
-                    requester -> member.requestSetting(setting, requester),
-                    connection)
-                .orElseGet(AdminMessage.SettingChanged::new);
+        case AdminMessage.RaiseLevel(int level) -> raiseLevel(level, connection);
+        case AdminMessage.ChangeSetting request -> changeSetting(request, connection);
         case AdminMessage.ShutDown() -> {
           LOGGER.warn("The shutdown of the group is requested by {}", getOperator(connection));
           yield awaitReply(member.shutDownGroup(), AdminMessage.Stopped::new, connection);
@@ -209,31 +197,57 @@ public final class AdminServer implements Consumer<AdminConnection> {
         connection);
   }
 
-  /** Returns empty once the durable state {@code hasEffect}, and otherwise the failure. */
-  private Optional<AdminMessage> repeatRequest(
-      Predicate<GroupState> hasEffect,
-      Function<String, CompletableFuture<Optional<String>>> request,
+  /** The level never falls, so a durable state that has it is a current answer. */
+  private AdminMessage raiseLevel(int level, AdminConnection connection)
+      throws IOException, InterruptedException {
+    return repeatStep(
+        () -> member.requestLevel(level, getOperator(connection)),
+        refusal ->
+            member.findDurableState().filter(state -> state.getLevel() >= level).isPresent()
+                ? new AdminMessage.LevelRaised(member.getUpgradeStatus())
+                : refusal
+                    .<AdminMessage>map(AdminMessage.Refused::new)
+                    .orElseGet(AdminMessage.Heartbeat::new),
+        connection);
+  }
+
+  private AdminMessage changeSetting(AdminMessage.ChangeSetting message, AdminConnection connection)
+      throws IOException, InterruptedException {
+    AdminMessage reply = new AdminMessage.SettingsOutdated(message.expectedRevision().orElse(0L));
+    do {
+      long revision = ((AdminMessage.SettingsOutdated) reply).revision();
+      var request = new SettingRequest(revision, message.setting(), getOperator(connection));
+      reply = repeatStep(() -> member.advanceSetting(request), AdminServer::toReply, connection);
+    } while (reply instanceof AdminMessage.SettingsOutdated
+        && message.expectedRevision().isEmpty());
+    return reply;
+  }
+
+  private static AdminMessage toReply(SettingRequest.Result result) {
+    return switch (result) {
+      case SettingRequest.Pending _ -> new AdminMessage.Heartbeat();
+      case SettingRequest.Applied _ -> new AdminMessage.SettingChanged();
+      case SettingRequest.Outdated(long revision) -> new AdminMessage.SettingsOutdated(revision);
+      case SettingRequest.Refused(String reason) -> new AdminMessage.Refused(reason);
+      case SettingRequest.Abandoned(String reason) -> new AdminMessage.Failure(reason);
+    };
+  }
+
+  /** Repeats {@code step} while the member has a majority, and the reply is a heartbeat. */
+  private <T> AdminMessage repeatStep(
+      Supplier<CompletableFuture<T>> step,
+      Function<T, AdminMessage> createReply,
       AdminConnection connection)
       throws IOException, InterruptedException {
-    while (member.findDurableState().filter(hasEffect).isEmpty()) {
-      if (!member.getStatus().hasMajority()) {
-        return Optional.of(NO_MAJORITY);
-      }
-      AdminMessage reply =
-          awaitReply(
-              request.apply(getOperator(connection)),
-              refusal ->
-                  refusal
-                      .<AdminMessage>map(AdminMessage.Refused::new)
-                      .orElseGet(AdminMessage.Heartbeat::new),
-              connection);
+    while (member.getStatus().hasMajority()) {
+      AdminMessage reply = awaitReply(step.get(), createReply, connection);
       if (!(reply instanceof AdminMessage.Heartbeat)) {
-        return Optional.of(reply);
+        return reply;
       }
       reply.sendTo(connection);
       Thread.sleep(PROGRESS_INTERVAL_MILLIS);
     }
-    return Optional.empty();
+    return NO_MAJORITY;
   }
 
   private static String getOperator(AdminConnection connection) {

@@ -36,6 +36,7 @@ import org.baton.checker.history.History;
 import org.baton.checker.history.HistoryRecorder;
 import org.baton.checker.history.MemoryHistorySink;
 import org.baton.checker.history.RecordedSender;
+import org.baton.core.assembly.SettingRequest;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.history.HistoryFeed;
@@ -43,7 +44,6 @@ import org.baton.core.member.join.StartMode;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.GroupState;
-import org.baton.core.state.Setting;
 import org.baton.core.state.UpgradeStatus;
 import org.baton.core.storage.record.MemberRecord;
 import org.baton.simulator.platform.SimulatedProcess;
@@ -216,8 +216,8 @@ public final class SimulatedMember {
     return member.requestLevel(level, "operator");
   }
 
-  public CompletableFuture<Optional<String>> requestSetting(Setting setting) {
-    return member.requestSetting(setting, "operator");
+  public CompletableFuture<SettingRequest.Result> advanceSetting(SettingRequest request) {
+    return member.advanceSetting(request);
   }
 
   public Optional<GroupState> findDurableState() {

@@ -38,7 +38,7 @@ public final class BarrierSequence {
     confirmedSequence = Math.max(confirmedSequence, sequence);
   }
 
-  synchronized boolean isConfirmed(long sequence) {
+  public synchronized boolean isConfirmed(long sequence) {
     return sequence <= confirmedSequence;
   }
 }
