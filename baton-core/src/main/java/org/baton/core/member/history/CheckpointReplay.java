@@ -103,7 +103,7 @@ final class CheckpointReplay implements OwnNode.Events {
     }
     if (extent == null) {
       extent = findExtent(start, durability);
-      progressNanos = clock.getNanos();
+      progressNanos = getUnqueuedNanos();
     }
     if (extent == null) {
       timer.schedule(TIMING.getTickIntervalNanos());
@@ -178,15 +178,20 @@ final class CheckpointReplay implements OwnNode.Events {
     return loaded;
   }
 
+  /** Reads a clock that stops while a busy archive has this member in its queue. */
+  private long getUnqueuedNanos() {
+    return clock.getNanos() - ports.reader().getQueuedNanos();
+  }
+
   private void onReplayed() {
-    progressNanos = clock.getNanos();
+    progressNanos = getUnqueuedNanos();
     backoff.reset();
     timer.schedule(0);
   }
 
   private void onFetchFailed(HistoryFailure failure) {
     boolean isGone = failure == HistoryFailure.NOT_RETAINED;
-    if (clock.getNanos() - progressNanos
+    if (getUnqueuedNanos() - progressNanos
         < (isGone ? TIMING.toleratedPauseNanos() : TIMING.getProgressTimeoutNanos())) {
       timer.schedule(backoff.recordAttempt(TIMING.getResponseTimeoutNanos()));
     } else {

@@ -3,7 +3,13 @@ package org.baton.core.member.history;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.core.member.transfer.FileTransfer;
@@ -12,9 +18,15 @@ import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
-/** Sends one request at a time, to one source after another, until one has the data. */
+/**
+ * Sends one request at a time, to one source after another, until one has the data. If all that may
+ * have it are busy, it waits in the shortest of their queues.
+ */
 final class HistoryClient {
   private static final Logger LOG = PlainTextLogger.getLogger(HistoryClient.class);
+
+  /** A wait counts as this much less than a transfer, so only long queues shorten the batches. */
+  private static final int WAIT_DIVISOR = 4;
 
   /** Takes over {@code reply}, unless it throws. The next source is then asked. */
   @FunctionalInterface
@@ -22,12 +34,43 @@ final class HistoryClient {
     void onReply(InputStream reply, long durationNanos) throws IOException;
   }
 
-  private record Call(
-      HistoryRequest request, ReplyHandler handler, Consumer<HistoryFailure> onFailure) {}
+  private static final class Call {
+    final HistoryRequest request;
+    final ReplyHandler handler;
+    final Consumer<HistoryFailure> onFailure;
+    final Set<Peer> failedSources = new HashSet<>();
 
-  /** Of the {@code failureCount} sources before {@code source}, {@code lackCount} lack the data. */
-  private record Attempt(
-      long id, Call call, Peer source, int failureCount, int lackCount, long startNanos) {}
+    /** The last position in the queue of each busy source. */
+    final Map<Peer, Integer> queuePositions = new HashMap<>();
+
+    /** How many of {@link #failedSources} lack the data. */
+    int lackCount;
+
+    Call(HistoryRequest request, ReplyHandler handler, Consumer<HistoryFailure> onFailure) {
+      this.request = request;
+      this.handler = handler;
+      this.onFailure = onFailure;
+    }
+  }
+
+  private static final class Attempt {
+    final Call call;
+    final Peer source;
+    final long startNanos;
+
+    /** When the source last reported on its queue, which is at the latest the attempt's turn. */
+    long turnNanos;
+
+    /** The attempt stays in its source's queue, whatever its position. */
+    boolean isCommitted;
+
+    Attempt(Call call, Peer source, long nowNanos) {
+      this.call = call;
+      this.source = source;
+      startNanos = nowNanos;
+      turnNanos = nowNanos;
+    }
+  }
 
   private final FileTransfer<HistoryRequest> transfer;
   private final FileTransfer.Priority priority;
@@ -37,7 +80,7 @@ final class HistoryClient {
   private final ArrayDeque<Peer> sources = new ArrayDeque<>();
 
   private @Nullable Attempt current;
-  private long lastAttemptId;
+  private long queuedNanos;
 
   HistoryClient(
       Clock clock, FileTransfer<HistoryRequest> transfer, FileTransfer.Priority priority) {
@@ -50,17 +93,22 @@ final class HistoryClient {
   void setSources(List<Peer> latest) {
     sources.clear();
     sources.addAll(latest);
-    if (current != null && sources.remove(current.source())) {
-      sources.addFirst(current.source());
+    if (current != null && sources.remove(current.source)) {
+      sources.addFirst(current.source);
     } else if (current != null) {
-      startAttempt(current.call(), 0, 0);
+      sendRequest(current.call.request, current.call.handler, current.call.onFailure);
     }
   }
 
-  /** {@code onFailure} runs once every source has failed, was busy, or lacks the data. */
+  /** {@code onFailure} runs once every source has failed, or lacks the data. */
   void sendRequest(
       HistoryRequest request, ReplyHandler handler, Consumer<HistoryFailure> onFailure) {
-    startAttempt(new Call(request, handler, onFailure), 0, 0);
+    startAttempt(new Call(request, handler, onFailure));
+  }
+
+  /** Returns the total time that the requests have spent in the queues of busy sources. */
+  long getQueuedNanos() {
+    return queuedNanos;
   }
 
   /** No callback of the current request runs. */
@@ -74,23 +122,32 @@ final class HistoryClient {
     }
   }
 
-  private void startAttempt(Call call, int failureCount, int lackCount) {
-    if (failureCount >= sources.size()) {
+  /** Returns the first source that was not asked, or else the one with the shortest queue. */
+  private Optional<Peer> findSource(Call call) {
+    return sources.stream()
+        .filter(it -> !call.failedSources.contains(it))
+        .min(Comparator.comparingInt(it -> call.queuePositions.getOrDefault(it, 0)));
+  }
+
+  private void startAttempt(Call call) {
+    Peer source = findSource(call).orElse(null);
+    if (source == null) {
       current = null;
-      call.onFailure()
-          .accept(
-              lackCount > 0 && lackCount == failureCount
-                  ? HistoryFailure.NOT_RETAINED
-                  : HistoryFailure.UNAVAILABLE);
+      call.onFailure.accept(
+          call.lackCount > 0 && call.lackCount == call.failedSources.size()
+              ? HistoryFailure.NOT_RETAINED
+              : HistoryFailure.UNAVAILABLE);
       return;
     }
-    var attempt =
-        new Attempt(
-            ++lastAttemptId, call, sources.element(), failureCount, lackCount, clock.getNanos());
+    while (!sources.element().equals(source)) {
+      selectNextSource();
+    }
+    var attempt = new Attempt(call, source, clock.getNanos());
+    attempt.isCommitted = call.queuePositions.containsKey(source);
     current = attempt;
     transfer.download(
-        attempt.source(),
-        call.request(),
+        source,
+        call.request,
         priority,
         reply -> {
           try {
@@ -99,7 +156,27 @@ final class HistoryClient {
             onFailure(attempt, String.valueOf(e.getMessage()), false);
           }
         },
-        reason -> onFailure(attempt, reason, false));
+        reason -> onFailure(attempt, reason, false),
+        position -> shouldKeepWaiting(attempt, position));
+  }
+
+  private boolean shouldKeepWaiting(Attempt attempt, int queuePosition) {
+    if (!attempt.equals(current)) {
+      return false;
+    }
+    if (queuePosition > 0 && !attempt.isCommitted) {
+      attempt.call.queuePositions.put(attempt.source, queuePosition);
+      if (!findSource(attempt.call).orElseThrow().equals(attempt.source)) {
+        startAttempt(attempt.call);
+        return false;
+      }
+      attempt.isCommitted = true;
+    }
+    if (attempt.isCommitted) {
+      queuedNanos += clock.getNanos() - attempt.turnNanos;
+      attempt.turnNanos = clock.getNanos();
+    }
+    return true;
   }
 
   private void acceptReply(Attempt attempt, InputStream reply) throws IOException {
@@ -109,7 +186,9 @@ final class HistoryClient {
         onFailure(attempt, "the source does not retain it", true);
         return;
       }
-      attempt.call().handler().onReply(reply, clock.getNanos() - attempt.startNanos());
+      long waitNanos = attempt.turnNanos - attempt.startNanos;
+      attempt.call.handler.onReply(
+          reply, Math.max(clock.getNanos() - attempt.turnNanos, waitNanos / WAIT_DIVISOR));
     } catch (IOException e) {
       try (reply) {
         throw e;
@@ -123,10 +202,11 @@ final class HistoryClient {
 
   private void onFailure(Attempt attempt, String reason, boolean lacksData) {
     if (attempt.equals(current)) {
-      LOG.debug("no {} from {}: {}", attempt.call().request(), attempt.source(), reason);
+      LOG.debug("no {} from {}: {}", attempt.call.request, attempt.source, reason);
+      attempt.call.failedSources.add(attempt.source);
+      attempt.call.lackCount += lacksData ? 1 : 0;
       selectNextSource();
-      startAttempt(
-          attempt.call(), attempt.failureCount() + 1, attempt.lackCount() + (lacksData ? 1 : 0));
+      startAttempt(attempt.call);
     }
   }
 }

@@ -5,6 +5,6 @@ public enum HistoryFailure {
   /** Every source has answered, and none has the first entry. */
   NOT_RETAINED,
 
-  /** A source that may have the first entry is busy, or does not answer. */
+  /** A source that may have the first entry has failed, or does not answer. */
   UNAVAILABLE
 }

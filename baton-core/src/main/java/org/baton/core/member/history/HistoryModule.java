@@ -161,6 +161,8 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
       keeperBackfill.recordNodeCreation();
     }
     hasEntered = true;
+    // A voter is evicted if it receives nothing, whereas a checkpoint's replay can wait.
+    transfer.setUrgentReceivers(reader -> roster.isVoter(reader.id()));
     List<Peer> latest = HistorySources.listSources(state, local.self());
     if (!latest.equals(sources)) {
       sources = latest;

@@ -103,6 +103,11 @@ public final class HistoryReader {
     decompresses = false;
   }
 
+  /** See {@link HistoryClient#getQueuedNanos}. */
+  long getQueuedNanos() {
+    return client.getQueuedNanos();
+  }
+
   void resetBatchSize() {
     batchBytes = MIN_BATCH_BYTES;
   }

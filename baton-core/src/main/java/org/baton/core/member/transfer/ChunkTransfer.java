@@ -22,6 +22,7 @@ import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.codec.MalformedMessageException;
+import org.baton.spi.codec.Since;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
@@ -42,6 +43,11 @@ final class ChunkTransfer {
     /** Returns the content to serve for {@code key}, or null if there is none. */
     @Nullable Content findContent(Peer receiver, ContentKey key);
 
+    /** Returns the queue for a download that starts with {@code key}, or null to serve it now. */
+    default @Nullable UploadQueue findQueue(Peer receiver, ContentKey key) {
+      return null;
+    }
+
     /** A receiver has called {@link ChunkTransfer#sendRelease}. The message can be lost. */
     default void onReleased(Peer receiver, ContentKey key) {}
 
@@ -61,11 +67,25 @@ final class ChunkTransfer {
 
   sealed interface Control {}
 
-  record Request(long downloadId, ContentKey key, List<Integer> chunkIndices) implements Control {}
+  /** With {@code sendsRelease}, a {@link Release} follows a snapshot too, as it does any file. */
+  record Request(
+      long downloadId, ContentKey key, List<Integer> chunkIndices, @Since(3) boolean sendsRelease)
+      implements Control {}
 
   record Unavailable(long downloadId, String reason, boolean isLeaving) implements Control {}
 
-  record Preparing(long downloadId) implements Control {}
+  /**
+   * Tells the receiver to wait.
+   *
+   * @param queuePosition counts from 1 while the download waits in an {@link UploadQueue}, else 0
+   * @param referralIds the members that have received the content last, and can serve it too
+   */
+  record Preparing(long downloadId, @Since(3) int queuePosition, @Since(3) List<Long> referralIds)
+      implements Control {
+    Preparing(long downloadId) {
+      this(downloadId, 0, List.of());
+    }
+  }
 
   /** Its reply queues behind the chunks, so it tells a lost chunk from one on a slow link. */
   record Probe(long downloadId, int requestCount) implements Control {}
@@ -97,6 +117,7 @@ final class ChunkTransfer {
   private final Counters.Counter corruptChunks;
   private final Map<Content, Set<WaitingRequest>> waitingRequests = new LinkedHashMap<>();
   private final Map<Long, Download> downloads = new TreeMap<>();
+  private final List<UploadQueue> queues = new ArrayList<>();
 
   /** Includes failed content, whose background deletion a shutdown can cancel. */
   private final List<Content> openContents = new ArrayList<>();
@@ -115,6 +136,13 @@ final class ChunkTransfer {
     sentBytes = local.counters().register("transfer_bytes_sent");
     corruptChunks = local.counters().register("transfer_chunks_corrupt");
     context.subscribe(Transport.SERVICE, this::onPeerDown);
+  }
+
+  /** Creates a result for {@link Owner#findQueue}. Call it in the module's constructor. */
+  UploadQueue createQueue(ModuleContext context, UploadQueue.Policy policy) {
+    var queue = new UploadQueue(context, policy, control, this::serveRequest);
+    queues.add(queue);
+    return queue;
   }
 
   /** Creates empty content, which exists until it fails or this object is closed. */
@@ -152,26 +180,27 @@ final class ChunkTransfer {
     openContents.forEach(Content::close);
     waitingRequests.clear();
     downloads.clear();
+    queues.forEach(UploadQueue::clear);
   }
 
   private void onControl(Peer source, Control message) {
     switch (message) {
       case Request request -> onRequest(source, request);
-      case Probe probe -> {
-        control.send(source, new Reachable(probe.downloadId()));
-        chunks.send(source, new ProbeReply(probe), new byte[0]);
-      }
+      case Probe probe -> onProbe(source, probe);
       case Reachable(long downloadId) -> {
         Download download = findDownload(source, downloadId);
         if (download != null) {
           download.markReachable();
         }
       }
-      case Release(ContentKey key) -> owner.onReleased(source, key);
-      case Preparing(long downloadId) -> {
-        Download download = findDownload(source, downloadId);
+      case Release(ContentKey key) -> {
+        owner.onReleased(source, key);
+        queues.forEach(it -> it.releaseKey(source, key));
+      }
+      case Preparing preparing -> {
+        Download download = findDownload(source, preparing.downloadId());
         if (download != null) {
-          download.recordAnswer(clock.getNanos());
+          download.recordAnswer(preparing, clock.getNanos());
         }
       }
       case Unavailable unavailable -> {
@@ -186,17 +215,35 @@ final class ChunkTransfer {
     }
   }
 
+  private void onProbe(Peer receiver, Probe probe) {
+    control.send(receiver, new Reachable(probe.downloadId()));
+    for (UploadQueue queue : queues) {
+      queue.recordContact(receiver, probe.downloadId());
+      if (queue.reportPosition(receiver, probe.downloadId())) {
+        return;
+      }
+    }
+    chunks.send(receiver, new ProbeReply(probe), new byte[0]);
+  }
+
   private void onRequest(Peer receiver, Request request) {
     if (request.chunkIndices().size() > Download.MAX_WINDOW_CHUNKS
         || request.chunkIndices().stream().anyMatch(chunkIndex -> chunkIndex < 0)) {
       throw new MalformedMessageException(receiver + " sent the invalid " + request);
     }
+    queues.forEach(it -> it.recordContact(receiver, request.downloadId()));
+    UploadQueue queue = owner.findQueue(receiver, request.key());
+    if (queue == null) {
+      serveRequest(receiver, request);
+    } else {
+      queue.addRequest(receiver, request);
+    }
+  }
+
+  private void serveRequest(Peer receiver, Request request) {
     Content content = owner.findContent(receiver, request.key());
     if (content == null) {
-      control.send(
-          receiver,
-          new Unavailable(
-              request.downloadId(), "it does not offer the content", owner.isLeaving()));
+      refuseDownload(receiver, request.downloadId(), "it does not offer the content");
       return;
     }
     if (owner.isPreparing(content)) {
@@ -210,11 +257,15 @@ final class ChunkTransfer {
     }
   }
 
+  private void refuseDownload(Peer receiver, long downloadId, String reason) {
+    control.send(receiver, new Unavailable(downloadId, reason, owner.isLeaving()));
+    queues.forEach(it -> it.endUpload(receiver, downloadId));
+  }
+
   private boolean tryAnswer(Content content, WaitingRequest request) {
     String failure = content.getFailure();
     if (failure != null) {
-      control.send(
-          request.receiver(), new Unavailable(request.downloadId(), failure, owner.isLeaving()));
+      refuseDownload(request.receiver(), request.downloadId(), failure);
       return true;
     }
     if (content.isStored(request.chunkIndex())) {
@@ -230,6 +281,10 @@ final class ChunkTransfer {
         new ChunkHeader(
             request.downloadId(), content.getKey(), request.chunkIndex(), computeChecksum(chunk));
     chunks.send(request.receiver(), header, chunk);
+    if (Spool.isLast(chunk)) {
+      queues.forEach(
+          it -> it.recordLastChunk(request.receiver(), request.downloadId(), request.chunkIndex()));
+    }
   }
 
   private void onBulkFrame(Peer source, BulkHeader header, ByteBuf body) {

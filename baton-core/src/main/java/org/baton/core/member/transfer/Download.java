@@ -1,6 +1,7 @@
 package org.baton.core.member.transfer;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.baton.api.Peer;
 import org.baton.core.timing.Backoff;
@@ -48,6 +49,7 @@ final class Download {
   /** The source's own key for the content. Until it is known, the window is one chunk. */
   private @Nullable ContentKey resolvedKey;
 
+  private Consumer<ChunkTransfer.Preparing> waitListener = _ -> {};
   private int requestedEnd;
   private int requestCount;
   private boolean answered;
@@ -98,10 +100,18 @@ final class Download {
     restartTimeouts(nowNanos);
   }
 
-  /** The source does not have the next chunk yet, but is preparing the content. */
-  void recordAnswer(long nowNanos) {
+  /** {@code listener} learns of each request to wait that precedes the first chunk. */
+  void setWaitListener(Consumer<ChunkTransfer.Preparing> listener) {
+    waitListener = listener;
+  }
+
+  /** The source is preparing the content, or has queued this download. */
+  void recordAnswer(ChunkTransfer.Preparing answer, long nowNanos) {
     answered = true;
     progressNanos = nowNanos;
+    if (resolvedKey == null) {
+      waitListener.accept(answer);
+    }
   }
 
   boolean isAnswered() {
@@ -156,7 +166,7 @@ final class Download {
     if (!chunkIndices.isEmpty()) {
       ContentKey key = resolvedKey != null ? resolvedKey : content.getKey();
       requestCount++;
-      channel.send(source, new ChunkTransfer.Request(id, key, chunkIndices));
+      channel.send(source, new ChunkTransfer.Request(id, key, chunkIndices, true));
     }
   }
 

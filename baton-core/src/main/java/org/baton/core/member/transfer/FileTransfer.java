@@ -13,6 +13,8 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.baton.api.Peer;
 import org.baton.api.Snapshot;
 import org.baton.core.system.LocalMember;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class FileTransfer<F> {
   /** Ends a download without progress, and deletes a spooled file without requests. */
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** Waiting receivers get a turn or a refusal within this time, however slow the others are. */
+  private static final long MAX_TURN_NANOS = TimingConfig.DEFAULT.getProbationNanos();
 
   /** Determines how many bytes a download may queue on its path. */
   public enum Priority {
@@ -55,7 +60,7 @@ public final class FileTransfer<F> {
 
   private final Executor protocolExecutor;
   private final Codec<F> codec;
-  private final int maxUploadCount;
+  private final UploadQueue queue;
   private final Function<F, Snapshot> capturer;
   private final ChunkTransfer transfer;
   private final Clock clock;
@@ -64,11 +69,13 @@ public final class FileTransfer<F> {
   private final Map<Content, Runnable> completions = new HashMap<>();
   private Function<F, Optional<Executor>> exportExecutors;
   private long silenceTimeoutNanos = IDLE_TIMEOUT_NANOS;
+  private Predicate<Peer> isUrgent = _ -> false;
+  private long exportStartNanos;
   private long lastExportId;
   private boolean closed;
 
   /**
-   * This member refuses a download while it serves {@code maxUploadCount} others. {@code capturer}
+   * This member queues a download while it serves {@code maxUploadCount} others. {@code capturer}
    * runs on the protocol thread, and its result on a background thread. That must be a {@link
    * MonitoredExport} if a receiver should wait for longer than the idle timeout for one chunk.
    */
@@ -81,20 +88,34 @@ public final class FileTransfer<F> {
       Function<F, Snapshot> capturer) {
     this.protocolExecutor = protocolExecutor;
     this.codec = Codec.of(fileType);
-    this.maxUploadCount = maxUploadCount;
     this.capturer = capturer;
     this.exportExecutors = _ -> Optional.of(local.platform().getBackgroundExecutor());
     this.transfer = new ChunkTransfer(context, local, protocolExecutor, new TransferEvents());
     this.clock = context.require(Clock.SERVICE);
     this.expiryTimer = new Timer(context, this::expireIdleExports);
+    // A receiver that has crashed, or whose release was lost, soon stops counting.
+    var policy =
+        new UploadQueue.Policy(
+            maxUploadCount,
+            TimingConfig.DEFAULT.getStallTimeoutNanos(),
+            MAX_TURN_NANOS,
+            false,
+            (receiver, _) -> isUrgent.test(receiver) ? 0 : 1,
+            this::canAnswer);
+    this.queue = transfer.createQueue(context, policy);
   }
 
   /**
    * Replaces the background executor for reading each of this member's files. An empty result of
-   * {@code selector} refuses the download.
+   * {@code selector} delays the download, or refuses it if no export has started for 3 s.
    */
   public void setExportExecutors(Function<F, Optional<Executor>> selector) {
     exportExecutors = selector;
+  }
+
+  /** The receivers that meet {@code condition} precede the others in the queue. */
+  public void setUrgentReceivers(Predicate<Peer> condition) {
+    isUrgent = condition;
   }
 
   /** Ends a download sooner if its source answers nothing, for a caller that has other sources. */
@@ -109,6 +130,20 @@ public final class FileTransfer<F> {
       Priority priority,
       Consumer<InputStream> onComplete,
       Consumer<String> onFailure) {
+    download(source, file, priority, onComplete, onFailure, _ -> true);
+  }
+
+  /**
+   * {@code keepsWaiting} receives the download's position in the source's queue repeatedly, and 0
+   * at its turn. If it returns false, the download ends without a callback.
+   */
+  public void download(
+      Peer source,
+      F file,
+      Priority priority,
+      Consumer<InputStream> onComplete,
+      Consumer<String> onFailure,
+      IntPredicate keepsWaiting) {
     if (closed) {
       return;
     }
@@ -129,7 +164,16 @@ public final class FileTransfer<F> {
         });
     int windowChunks = priority == Priority.BACKGROUND ? 1 : Download.MAX_WINDOW_CHUNKS;
     var limits = new Download.Limits(IDLE_TIMEOUT_NANOS, silenceTimeoutNanos, windowChunks);
-    transfer.startDownload(content, source, limits, (_, reason) -> content.fail(reason));
+    transfer
+        .startDownload(content, source, limits, (_, reason) -> content.fail(reason))
+        .setWaitListener(
+            answer -> {
+              if (!keepsWaiting.test(answer.queuePosition())) {
+                completions.remove(content);
+                transfer.sendRelease(source, key);
+                content.fail("its source is busy");
+              }
+            });
   }
 
   /** Ends all transfers, and deletes the spooled files. */
@@ -147,18 +191,19 @@ public final class FileTransfer<F> {
         .orElse(null);
   }
 
-  /** A receiver that has crashed, or whose release was lost, soon stops counting. */
-  private boolean canStartExport() {
-    long minNanos = clock.getNanos() - TimingConfig.DEFAULT.getStallTimeoutNanos();
-    return exports.stream().filter(it -> it.requestedNanos > minNanos).count() < maxUploadCount;
+  /** A source whose reads hang refuses its queue, which then asks other sources. */
+  private boolean canAnswer(ContentKey key) {
+    return clock.getNanos() - exportStartNanos >= MAX_TURN_NANOS
+        || exportExecutors.apply(decodeFile(((ContentKey.File) key).encodedId())).isPresent();
   }
 
   private @Nullable Export tryStartExport(Peer receiver, ContentKey.File key) {
     F file = decodeFile(key.encodedId());
     Optional<Executor> executor = exportExecutors.apply(file);
-    if (executor.isEmpty() || !canStartExport()) {
+    if (executor.isEmpty()) {
       return null;
     }
+    exportStartNanos = clock.getNanos();
     Content content = transfer.createContent(new ContentKey.Export(++lastExportId));
     content.enableMemoryFallback();
     Export export = new Export(receiver, key, content);
@@ -203,6 +248,16 @@ public final class FileTransfer<F> {
       }
       export.requestedNanos = clock.getNanos();
       return export.content;
+    }
+
+    @Override
+    public @Nullable UploadQueue findQueue(Peer receiver, ContentKey key) {
+      if (closed || !(key instanceof ContentKey.File file)) {
+        return null;
+      }
+      // A malformed id must throw in the handler of its message, and not in its turn.
+      decodeFile(file.encodedId());
+      return queue;
     }
 
     @Override

@@ -6,18 +6,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.HashSet;
-import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.baton.api.Peer;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Membership;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -25,6 +22,7 @@ import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
 import org.baton.spi.service.Randomness;
 import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +31,8 @@ import org.slf4j.Logger;
 /**
  * Gives a joiner the application's state. The joiner downloads a snapshot from one donor, and
  * starts again with another donor after any failure. The application sees only a complete snapshot.
+ * A donor serves few joiners at once. The others wait in its queue, and move to donors that are
+ * idle.
  */
 public final class StateTransfer implements ProtocolModule {
   /**
@@ -48,6 +48,15 @@ public final class StateTransfer implements ProtocolModule {
 
   private static final long FOUNDER_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
+  /** Few receivers finish early, and become donors while the others wait. */
+  static final int MAX_REMOTE_RECEIVER_COUNT = 2;
+
+  /** Receivers on the donor's host do not use its link, so they have a queue of their own. */
+  static final int MAX_LOCAL_RECEIVER_COUNT = 3;
+
+  /** Bounds the wait for a donor's slow receivers, and for a learner's restore, which may hang. */
+  private static final long MAX_WAIT_NANOS = TimingConfig.DEFAULT.getProgressTimeoutNanos();
+
   private record Attempt(Peer donor, Content content, Download download) {}
 
   private final SnapshotPort application;
@@ -55,14 +64,19 @@ public final class StateTransfer implements ProtocolModule {
   private final Executor protocolExecutor;
   private final ChunkTransfer transfer;
   private final SnapshotDonor donor;
-  private final Randomness randomness;
+  private final DonorSelector selector;
+  private final UploadQueue remoteQueue;
+  private final UploadQueue localQueue;
+  private final Peer self;
+  private final Clock clock;
   private final Timer attemptTimer;
   private final Counters.Counter replacedDonors;
-  private final Set<Peer> failedDonors = new HashSet<>();
+  private @Nullable Membership membership;
   private @Nullable Roster roster;
   private @Nullable Attempt attempt;
   private long entrySlot = -1;
   private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
+  private long restoreDeadlineNanos = Long.MAX_VALUE;
   private int refusalCount;
   private boolean isDeferred;
   private boolean isLeaving;
@@ -80,7 +94,11 @@ public final class StateTransfer implements ProtocolModule {
     this.protocolExecutor = protocolExecutor;
     transfer = new ChunkTransfer(context, local, protocolExecutor, new TransferEvents());
     donor = new SnapshotDonor(context, local, protocolExecutor, transfer, application);
-    randomness = context.require(Randomness.SERVICE);
+    selector = new DonorSelector(context.require(Randomness.SERVICE));
+    remoteQueue = createQueue(context, MAX_REMOTE_RECEIVER_COUNT);
+    localQueue = createQueue(context, MAX_LOCAL_RECEIVER_COUNT);
+    self = local.self();
+    clock = context.require(Clock.SERVICE);
     attemptTimer = new Timer(context, this::startAttempt);
     replacedDonors = local.counters().register("snapshot_donors_replaced");
     context.subscribe(OwnNode.SERVICE, new GroupEvents());
@@ -89,7 +107,10 @@ public final class StateTransfer implements ProtocolModule {
   /** Returns what starts the download, which the admission then no longer does. */
   public Runnable deferDownload() {
     isDeferred = true;
-    return () -> attemptTimer.schedule(0);
+    return () -> {
+      isDeferred = false;
+      attemptTimer.schedule(0);
+    };
   }
 
   /** Deletes all snapshots. Called when the member terminates. */
@@ -112,40 +133,81 @@ public final class StateTransfer implements ProtocolModule {
     return donor.getFirstDonationProgress();
   }
 
+  /** The rank is the slot of the admission, so a joiner keeps its turn when it changes donors. */
+  private UploadQueue createQueue(ModuleContext context, int maxReceiverCount) {
+    return transfer.createQueue(
+        context,
+        new UploadQueue.Policy(
+            maxReceiverCount,
+            TimingConfig.DEFAULT.getMaxHealthySilenceNanos(),
+            MAX_WAIT_NANOS,
+            true,
+            (_, key) -> getEntrySlot(key),
+            key -> !shouldDelayJoiner(getEntrySlot(key))));
+  }
+
+  private static long getEntrySlot(ContentKey key) {
+    return ((ContentKey.AnySnapshot) key).minSlot();
+  }
+
+  /**
+   * Tells whether a joiner should wait for this member, because it is about to be a donor. An
+   * earlier joiner does not wait for a download, so no cycle can form.
+   */
+  private boolean shouldDelayJoiner(long joinerEntrySlot) {
+    return !application.isRestored()
+        && (attempt == null || joinerEntrySlot >= entrySlot)
+        && !isDeferred
+        && !isLeaving
+        && clock.getNanos() < restoreDeadlineNanos;
+  }
+
   private void startAttempt() {
-    Peer source = selectDonor(requireNonNull(roster));
+    startAttempt(selectDonor());
+  }
+
+  private void startAttempt(Peer source) {
     Content content = transfer.createContent(new ContentKey.AnySnapshot(entrySlot));
     Download download =
         transfer.startDownload(
             content, source, new Download.Limits(stallTimeoutNanos), this::replaceDonor);
+    download.setWaitListener(answer -> leaveBusyDonor(source, answer));
     attempt = new Attempt(source, content, download);
   }
 
-  /**
-   * Prefers an eligible voter, and among those one without the work of a coordinator, on this
-   * member's host.
-   */
-  private Peer selectDonor(Roster current) {
-    if (failedDonors.containsAll(current.getVoters())) {
-      failedDonors.clear();
-    }
-    List<Peer> candidates = prefer(current.getVoters(), voter -> !failedDonors.contains(voter));
-    candidates = prefer(candidates, current::isEligible);
-    candidates = prefer(candidates, voter -> !current.getCoordinators().contains(voter));
-    candidates = prefer(candidates, voter -> voter.host().equals(current.getSelf().host()));
-    return candidates.get((int) randomness.nextLong(candidates.size()));
+  private Peer selectDonor() {
+    return selector.selectDonor(requireNonNull(roster), requireNonNull(membership));
   }
 
-  private static List<Peer> prefer(List<Peer> candidates, Predicate<Peer> condition) {
-    List<Peer> matching = candidates.stream().filter(condition).toList();
-    return matching.isEmpty() ? candidates : matching;
+  /** A busy donor has not failed. The joiner stays in its queue unless another may be idle. */
+  private void leaveBusyDonor(Peer source, ChunkTransfer.Preparing answer) {
+    if (answer.queuePosition() > 0
+        && selector.markBusy(source, answer.referralIds(), clock.getNanos())) {
+      Peer next = selectDonor();
+      if (!selector.isBusy(next)) {
+        endAttempt("its donor is busy");
+        startAttempt(next);
+      }
+    }
+  }
+
+  private Peer endAttempt(String reason) {
+    Attempt ended = requireNonNull(attempt);
+    attempt = null;
+    ended.content().fail(reason);
+    transfer.sendRelease(ended.donor(), ended.content().getKey());
+    return ended.donor();
   }
 
   private void replaceDonor(Download.Failure failure, String reason) {
-    Attempt failed = requireNonNull(attempt);
-    attempt = null;
-    failed.content().fail(reason);
-    failedDonors.add(failed.donor());
+    Peer failedDonor = endAttempt(reason);
+    selector.markFailed(failedDonor);
+    if (requireNonNull(membership).learners().contains(failedDonor)) {
+      // A learner need not have the state, so its failure is no snapshot error.
+      LOG.debug("no snapshot from {}", reason);
+      attemptTimer.schedule(0);
+      return;
+    }
     replacedDonors.increment();
     LOG.info("no snapshot from {}", reason);
     if (failure == Download.Failure.REFUSED && isProvisional) {
@@ -166,6 +228,7 @@ public final class StateTransfer implements ProtocolModule {
   }
 
   private void restore(Content content) {
+    restoreDeadlineNanos = clock.getNanos() + MAX_WAIT_NANOS;
     InputStream snapshot =
         content.openStream(() -> protocolExecutor.execute(() -> content.fail("it was restored")));
     try {
@@ -186,6 +249,14 @@ public final class StateTransfer implements ProtocolModule {
     }
 
     @Override
+    public @Nullable UploadQueue findQueue(Peer receiver, ContentKey key) {
+      if (!(key instanceof ContentKey.AnySnapshot)) {
+        return null;
+      }
+      return receiver.host().equals(self.host()) ? localQueue : remoteQueue;
+    }
+
+    @Override
     public boolean isPreparing(Content content) {
       return donor.isPreparing(content);
     }
@@ -201,6 +272,7 @@ public final class StateTransfer implements ProtocolModule {
       if (attempt == null || attempt.content() != content) {
         return;
       }
+      transfer.sendRelease(attempt.donor(), content.getKey());
       attempt = null;
       if (content.isComplete()) {
         restore(content);
@@ -215,6 +287,7 @@ public final class StateTransfer implements ProtocolModule {
     public void onEpoch(EpochStart start) {
       if (entrySlot < 0) {
         entrySlot = start.slotIndex();
+        selector.recordEntry(self, start.state().membership());
       }
       donor.removeDepartedJoiners(start);
     }
@@ -223,6 +296,7 @@ public final class StateTransfer implements ProtocolModule {
     public void onState(GroupState state, Roster newRoster) {
       boolean first = roster == null;
       roster = newRoster;
+      membership = state.membership();
       isProvisional = state.isProvisional();
       state.durability().map(Durability::getOrigin).ifPresent(application::setOrigin);
       if (first && !application.isRestored() && !isDeferred) {
@@ -233,10 +307,11 @@ public final class StateTransfer implements ProtocolModule {
     }
 
     /** A suspicion may be a short pause, which is no reason to discard a donor's work. */
-    private static boolean isWorthAwaiting(Attempt current, Roster newRoster) {
-      return current.download().isAnswered()
-          ? newRoster.isVoter(current.donor().id())
-          : newRoster.isEligible(current.donor());
+    private boolean isWorthAwaiting(Attempt current, Roster newRoster) {
+      return newRoster.findMember(current.donor().id()) != null
+          && (current.download().isAnswered()
+              || !DonorSelector.isSuspected(
+                  current.donor(), newRoster, requireNonNull(membership)));
     }
   }
 }

@@ -61,9 +61,13 @@ final class FakeMember implements Platform {
   private long lastModuleId;
 
   FakeMember(FakeNetwork network) {
+    this(network, "host");
+  }
+
+  FakeMember(FakeNetwork network, String host) {
     this.network = network;
     int id = network.members.size() + 1;
-    self = new Peer(id, "m" + id, "host", "host:" + id);
+    self = new Peer(id, "m" + id, host, host + ":" + id);
     local = new LocalMember(self, CONFIG, true, this, new Counters());
     stack = new ServiceStack(network::getNanos);
     services = install(Services::new);

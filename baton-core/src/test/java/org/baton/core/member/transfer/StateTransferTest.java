@@ -33,18 +33,28 @@ class StateTransferTest {
 
   /** A member whose state differs from every other's, so that mixed chunks would be detected. */
   private final class TestMember implements SnapshotPort, Application {
-    final FakeMember member = new FakeMember(network);
+    final FakeMember member;
     final List<String> failures = new ArrayList<>();
-    final StateTransfer transfer =
-        member.install(
-            context ->
-                new StateTransfer(
-                    context, member.local, member.getProtocolExecutor(), this, failures::add));
+    final StateTransfer transfer;
     byte[] state;
     long slotIndex = ENTRY_SLOT;
     Snapshot snapshot = output -> output.write(state);
     boolean deliveryBlocked;
     boolean outOfMemory;
+    boolean restoreHangs;
+
+    TestMember() {
+      this("host");
+    }
+
+    TestMember(String host) {
+      member = new FakeMember(network, host);
+      transfer =
+          member.install(
+              context ->
+                  new StateTransfer(
+                      context, member.local, member.getProtocolExecutor(), this, failures::add));
+    }
 
     void enterEpoch(long boundarySlot, GroupState group) {
       EpochStart start =
@@ -83,6 +93,9 @@ class StateTransferTest {
 
     @Override
     public void restore(SnapshotPosition position, InputStream input) {
+      if (restoreHangs) {
+        return;
+      }
       assertThat(state).isNull();
       assertThat(position.lastIndex()).isEqualTo(99);
       slotIndex = position.slotIndex();
@@ -130,6 +143,82 @@ class StateTransferTest {
     network.runUntil(() -> joiner.isRestored() || !joiner.failures.isEmpty());
     assertThat(joiner.failures).isEmpty();
     assertThat(Arrays.mismatch(joiner.state, donor.state)).as("first wrong byte").isEqualTo(-1);
+  }
+
+  /** Admits one learner on each of {@code hosts} in one epoch. None of them is ever promoted. */
+  private List<TestMember> startJoiners(TestMember donor, String... hosts) {
+    List<TestMember> joiners = Stream.of(hosts).map(TestMember::new).toList();
+    GroupState state =
+        FakeNetwork.createState(
+            List.of(donor.member.self),
+            joiners.stream().map(it -> it.member.self).toList(),
+            GroupState.found(donor.member.self, FakeMember.CONFIG.modules()).deployment());
+    joiners.forEach(it -> it.enterEpoch(ENTRY_SLOT, state));
+    return joiners;
+  }
+
+  private static long countSentSnapshots(TestMember donor) {
+    return donor.member.getCounter("transfer_bytes_sent") / donor.state.length;
+  }
+
+  @Test
+  void donorServesFewReceiversAndRestoredLearnersServeTheOthers() {
+    network.bulkBytesPerSecond = 1 << 20;
+    TestMember donor = createDonor(3 * Spool.CHUNK_BYTES);
+    List<TestMember> joiners =
+        startJoiners(donor, IntStream.range(0, 40).mapToObj(it -> "h" + it).toArray(String[]::new));
+
+    network.runUntil(() -> joiners.stream().anyMatch(TestMember::isRestored));
+    assertThat(countSentSnapshots(donor)).isEqualTo(StateTransfer.MAX_REMOTE_RECEIVER_COUNT);
+    joiners.forEach(it -> assertRestoresFrom(it, donor));
+
+    assertThat(countSentSnapshots(donor)).isLessThan(joiners.size() / 2);
+    assertThat(joiners).allMatch(it -> it.member.getCounter("snapshot_donors_replaced") == 0);
+  }
+
+  @Test
+  void membersOfAHostWaitForItsFirstLearnerLongerThanAnyTimeout() {
+    network.bulkBytesPerSecond = 200_000;
+    TestMember donor = createDonor(30 * Spool.CHUNK_BYTES);
+    List<TestMember> joiners = startJoiners(donor, "a", "a", "a");
+
+    joiners.forEach(it -> assertRestoresFrom(it, donor));
+
+    assertThat(countSentSnapshots(donor)).isEqualTo(1);
+    assertThat(joiners).allMatch(it -> it.member.getCounter("snapshot_donors_replaced") == 0);
+    network.runFor(Duration.ofNanos(2 * SnapshotDonor.IDLE_TIMEOUT_NANOS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"crash", "hung restore", "checkpoint"})
+  void secondLearnerOfAHostReplacesTheFirst(String fault) {
+    TestMember donor = createDonor(100);
+    List<TestMember> joiners = startJoiners(donor, "a", "a", "a");
+    switch (fault) {
+      case "crash" -> joiners.getFirst().member.crashed = true;
+      case "hung restore" -> joiners.getFirst().restoreHangs = true;
+      default -> {
+        var _ = joiners.getFirst().transfer.deferDownload();
+      }
+    }
+
+    assertRestoresFrom(joiners.get(1), donor);
+    assertRestoresFrom(joiners.get(2), donor);
+
+    assertThat(countSentSnapshots(joiners.get(1))).isEqualTo(1);
+  }
+
+  @Test
+  void slowReceiversDoNotOccupyADonor() {
+    network.bulkBytesPerSecond = 200_000;
+    TestMember donor = createDonor(30 * Spool.CHUNK_BYTES);
+    List<TestMember> joiners = startJoiners(donor, "a", "b", "c");
+
+    network.runUntil(() -> !joiners.getLast().member.spoolFiles.isEmpty());
+
+    assertThat(joiners).noneMatch(TestMember::isRestored);
+    joiners.forEach(it -> it.transfer.close());
+    donor.transfer.close();
   }
 
   @Test
