@@ -29,6 +29,10 @@ A refusal of a second is logged with the log's sizes. Two rules were deleted: th
 So an overload or slow disks alone did not stall 0.4.0 in these runs. Names did: 600 of them filled a log of 2 MiB. With 4,096 names and 64 MiB, the senders' credit ended the openings before the log was short, with or without the copies.
 
 `simulate --gaps` passed 149 of the seeds 1 to 150, with 16 extensions. Seed 14 has no shared memory, and misses a removal's deadline by 50 ms. With `--archive` and no extensions, all 150 passed.
+With the fixes of H82 and H90 too, 200 further archive seeds with 2 to 4 members on a host passed.
+
+On real processes, the finder's script had stalled 0.4.0 in 2 of 5 attempts. With this fix alone, the majority installed its view in all 27 attempts. The machine was saturated, so only two runs of five attempts gave a verdict, with views after 2.0 to 3.3 s.
+The other eight ended early, because the group did not carry the script's load before a fault. `OutageTest` has the simulated setting, whose logs the fix of H90 may no longer fill.
 
 **Cost.** Each turn of a protocol thread checks for overrun slots, and each slot takes one more queue entry. A member can hold the compressed undurable blocks in direct memory, at most a third of the log, as a successor already does.
 An extension stays until the node's last member stops.

@@ -6,9 +6,11 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.core.credit.Window;
+import org.baton.simulator.Scripts;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
@@ -17,6 +19,7 @@ import org.baton.simulator.cost.CostModel;
 import org.baton.simulator.cost.Hardware;
 import org.baton.simulator.cost.Host;
 import org.baton.simulator.platform.NetworkConditions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,6 +42,38 @@ final class OutageTest {
   @ParameterizedTest
   @CsvSource({"EVEN_PARTITION, 1", "EVEN_PARTITION, 2", "MINORITY_PARTITION, 3", "PAUSE_OF_ALL, 4"})
   void outageLeavesNoExcess(Outage outage, long seed) {
+    assertPasses(seed, cluster -> runOutage(cluster, outage));
+  }
+
+  /** The survivors need every vote, with whatever the outage has left in their logs. */
+  @Test
+  void majorityRemovesAMinorityThatCrashesAfterAnOutage() {
+    assertPasses(
+        1,
+        cluster -> {
+          var load = new OpenLoopLoad(cluster, MESSAGES_PER_SECOND, cluster.getMembers().getLast());
+          cluster.runFor(Duration.ofSeconds(1));
+          isolateLastHosts(cluster, HOST_COUNT / 2, Duration.ofSeconds(2));
+          cluster.runFor(Duration.ofSeconds(3));
+          int leaderIndex = cluster.listCoordinators().getFirst().getIndex();
+          List<SimulatedMember> crashed =
+              cluster.getMembers().stream()
+                  .filter(
+                      it ->
+                          Math.floorMod(it.getIndex() - leaderIndex, HOST_COUNT)
+                              < (HOST_COUNT - 1) / 2)
+                  .toList();
+          crashed.forEach(it -> cluster.getFaults().crash(it, true));
+
+          Scripts.awaitCondition(
+              cluster,
+              () -> crashed.stream().allMatch(it -> Scripts.isRemoved(cluster, it)),
+              Duration.ofSeconds(5));
+          load.stopSending();
+        });
+  }
+
+  private static void assertPasses(long seed, Consumer<Cluster> script) {
     var hosts = Collections.nCopies(HOST_COUNT, new Host.Capacity(8, 1, 15e6, 50e6));
     var sequencer =
         ModuleSpec.of(ModuleKind.TOTAL_ORDER, "sequencer")
@@ -61,7 +96,7 @@ final class OutageTest {
                   var _ = new Hardware(cluster.getWorld(), costs, hosts);
                   cluster.startInitialMembers();
                 },
-                cluster -> runOutage(cluster, outage));
+                script);
 
     assertThat(outcome.violations()).isEmpty();
   }
