@@ -3,6 +3,7 @@
 interface PageState {
   group: string;
   time_millis: number;
+  failure: string | null;
   unready_cause: string | null;
   report: { member: Peer; version: string; status: MemberStatus; diagnostics: Diagnostics };
   samples: Sample[];

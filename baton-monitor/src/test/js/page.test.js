@@ -76,6 +76,7 @@ test("fits 400 members on the screen, and lists the unhealthy one first", async 
 test("does not call a group with a delay healthy", async () => {
   /** @type {PageState} */
   const state = await (await fetch(`${url}state`)).json();
+  state.failure = null;
   state.unready_cause = null;
   state.report.diagnostics.members = [];
   state.report.diagnostics.latency.causes = [{ description: "sync: 25.0 of 32.0 ms" }];
@@ -83,6 +84,17 @@ test("does not call a group with a delay healthy", async () => {
 
   await waitForText("#verdict", "messages are delayed");
   await waitForText("#latency-causes", "sync: 25.0 of 32.0 ms");
+});
+
+test("has a critical verdict exactly if the status command fails", async () => {
+  /** @type {PageState} */
+  const state = await (await fetch(`${url}state`)).json();
+  Object.assign(state, { failure: "the archive of b is failed", unready_cause: null });
+  await page.route("**/state", (route) => route.fulfill({ json: state }));
+  await waitForText("#verdict.critical", "the archive of b is failed");
+
+  Object.assign(state, { failure: null, unready_cause: "the member is leaving" });
+  await waitForText("#verdict.warning", "the member is leaving");
 });
 
 test("marks its data as stale when the member stops answering", async () => {

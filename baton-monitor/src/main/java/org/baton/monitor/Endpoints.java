@@ -42,6 +42,7 @@ final class Endpoints implements HttpServer.Handler {
   private record PageState(
       String group,
       long timeMillis,
+      Optional<String> failure,
       Optional<String> unreadyCause,
       MemberReport report,
       List<TrafficHistory.Sample> samples) {}
@@ -127,6 +128,7 @@ final class Endpoints implements HttpServer.Handler {
         new PageState(
             member.getGroup(),
             System.currentTimeMillis(),
+            report.findFailure(),
             Readiness.findUnreadyCause(report),
             report,
             history.listSamples());

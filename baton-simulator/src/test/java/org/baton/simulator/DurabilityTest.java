@@ -20,6 +20,9 @@ import java.util.function.Consumer;
 import org.baton.api.ArchiveMember;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
+import org.baton.api.Peer;
+import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.member.diagnostics.StopSafety;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Milestone;
@@ -106,6 +109,52 @@ final class DurabilityTest {
             assertThat(member.safeToStop()).isEqualTo(isHung);
           }
         });
+  }
+
+  @Test
+  void noArchiveIsSyncedOrSafeToStopWithoutAMajority() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          cluster.getFaults().partition(members.subList(0, 1), false, Duration.ofSeconds(5));
+          awaitCondition(cluster, () -> !members.getFirst().getStatus().hasMajority(), TIMEOUT);
+
+          assertThat(members.getFirst().getStatus().archive().memberStates())
+              .hasSize(3)
+              .noneMatch(it -> it.state().isSyncing() || it.safeToStop());
+        });
+  }
+
+  @Test
+  void silentArchiveMemberMakesTheOthersUnsafeToStopBeforeItsEviction() {
+    runScript(
+        3,
+        cluster -> {
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofSeconds(1));
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          SimulatedMember silent = RestartScripts.listOthers(cluster, List.of(leader)).getLast();
+          assertThat(listSafeToStop(cluster, leader)).hasSize(3);
+
+          cluster.getFaults().pause(silent, Duration.ofMillis(950));
+          cluster.runFor(Duration.ofMillis(900));
+
+          assertThat(listSafeToStop(cluster, leader)).containsExactly(silent.getSelf());
+        });
+  }
+
+  /** Returns what {@code baton status} would show. */
+  private static List<Peer> listSafeToStop(Cluster cluster, SimulatedMember observer) {
+    Diagnostics diagnostics =
+        cluster.await(observer.collectDiagnostics(Diagnostics.Coverage.GROUP));
+    return StopSafety.restrictStatus(observer.getStatus(), diagnostics)
+        .archive()
+        .memberStates()
+        .stream()
+        .filter(ArchiveMember::safeToStop)
+        .map(ArchiveMember::member)
+        .toList();
   }
 
   /** After a crash, two of the four disks could not store the next view. */

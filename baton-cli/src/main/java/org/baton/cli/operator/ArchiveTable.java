@@ -2,15 +2,16 @@ package org.baton.cli.operator;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.baton.api.ArchiveMember;
 import org.baton.api.ArchiveStatus;
+import org.baton.api.MemberStatus;
 
 /** The part of {@code baton status} that shows each archive member. */
 final class ArchiveTable {
   private ArchiveTable() {}
 
-  static List<String> formatTable(ArchiveStatus archive) {
+  static List<String> formatTable(MemberStatus status) {
+    ArchiveStatus archive = status.archive();
     if (archive.memberStates().isEmpty()) {
       return List.of();
     }
@@ -20,23 +21,12 @@ final class ArchiveTable {
       rows.add(
           List.of(
               member.member(),
-              Console.formatEnum(member.state()),
+              status.hasMajority() ? Console.formatEnum(member.state()) : "unknown",
               member.syncedIndex(),
-              member.safeToStop() ? "yes" : "no"));
+              status.hasMajority() && member.safeToStop() ? "yes" : "no"));
     }
     List<String> lines = new ArrayList<>(List.of(""));
     lines.addAll(Console.formatTable(rows));
     return lines;
-  }
-
-  /** Returns the error for an archive member that does not sync. */
-  static Optional<String> findFailure(ArchiveStatus archive) {
-    return archive.memberStates().stream()
-        .filter(member -> !member.state().isSyncing())
-        .findFirst()
-        .map(
-            member ->
-                "the archive of %s is %s. Stop no archive member that is not safe to stop."
-                    .formatted(member.member(), Console.formatEnum(member.state())));
   }
 }

@@ -13,7 +13,6 @@ import org.baton.api.MemberStatus;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.core.member.diagnostics.Diagnostics;
-import org.baton.core.member.diagnostics.Stall;
 import org.baton.core.node.health.MemberHealth;
 import org.baton.core.state.ArchiveHosts;
 import org.baton.core.text.PlainText;
@@ -48,7 +47,7 @@ public final class StatusCommand extends AdminCommand {
   @Override
   int run(AdminClient client, MemberReport report) throws IOException {
     List<String> lines = new ArrayList<>(formatSummary(report));
-    lines.addAll(ArchiveTable.formatTable(report.status().archive()));
+    lines.addAll(ArchiveTable.formatTable(report.status()));
     lines.addAll(StatusTables.create(showsAllRows).formatTables(report));
     console.printReport(report, lines);
     Stream.concat(
@@ -60,12 +59,7 @@ public final class StatusCommand extends AdminCommand {
     if (!checkMajority(report, "its status may be out of date")) {
       return EXIT_FAILED;
     }
-    Optional<String> failure =
-        report
-            .diagnostics()
-            .stall()
-            .map(Stall::formatDescription)
-            .or(() -> ArchiveTable.findFailure(report.status().archive()));
+    Optional<String> failure = report.findFailure();
     failure.ifPresent(console::printError);
     return failure.isEmpty() ? ExitCode.OK : EXIT_FAILED;
   }

@@ -29,7 +29,7 @@ class StatusTablesTest {
     return new Diagnostics.MemberSummary(
         new Peer(index + 1L, "m" + index, "host", "host:" + index),
         index == 7 ? Diagnostics.Role.LEADER : Diagnostics.Role.VOTER,
-        Optional.of(new MemberHealth(state, index, 0, 0, 0, Optional.empty())),
+        Optional.of(new MemberHealth(state, index, 0, 0, 0, Optional.empty(), false)),
         false);
   }
 }

@@ -46,4 +46,13 @@ public final class Quorums {
     Arrays.sort(values);
     return values[getMajoritySize(values.length) - 1];
   }
+
+  /** Returns how many other archives must be synced for one to be safe to stop. */
+  public static int countArchivesRequiredAfterStop(int archiveCount, int voterCount) {
+    // Either of two archives has every durable slot, but delivery waits for a view that replaces
+    // the stopped one. That needs disks which may have failed unnoticed since the last view, so a
+    // majority must remain without the stopped member and one more.
+    int requiredOfTwo = isMajority(voterCount - 2, voterCount) ? 1 : 2;
+    return archiveCount == 2 ? requiredOfTwo : getMajoritySize(archiveCount);
+  }
 }

@@ -114,12 +114,16 @@ export function renderEvents(state) {
 }
 
 /**
- * Returns the tone and the text of the most severe condition.
+ * Returns the tone and the text of the most severe condition. It is critical exactly if
+ * `baton status` fails.
  * @param {PageState} state
  */
 function assessGroup(state) {
+  if (state.failure) {
+    return ["critical", state.failure];
+  }
   if (state.unready_cause) {
-    return ["critical", state.unready_cause];
+    return ["warning", state.unready_cause];
   }
   const { members, latency } = state.report.diagnostics;
   if (members.some(({ health }) => health?.throttle_cause)) {

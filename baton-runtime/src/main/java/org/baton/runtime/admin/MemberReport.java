@@ -1,5 +1,7 @@
 package org.baton.runtime.admin;
 
+import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Baton;
 import org.baton.api.MemberStatus;
@@ -7,6 +9,8 @@ import org.baton.api.Peer;
 import org.baton.api.ZoneStatus;
 import org.baton.core.assembly.ManagedMember;
 import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.member.diagnostics.Stall;
+import org.baton.core.member.diagnostics.StopSafety;
 import org.baton.core.state.GroupSettings;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.UpgradeStatus;
@@ -35,10 +39,33 @@ public record MemberReport(
                 new MemberReport(
                     member.getSelf(),
                     Baton.getVersion(),
-                    member.getStatus(),
+                    coverage == Diagnostics.Coverage.GROUP
+                        ? StopSafety.restrictStatus(member.getStatus(), it)
+                        : member.getStatus(),
                     it,
                     member.getUpgradeStatus(),
                     member.findDurableState().map(GroupState::settings).orElse(GroupSettings.NONE),
                     member.getZoneStatus()));
+  }
+
+  /** Explains why {@code baton status} fails, and the web page's verdict is critical. */
+  public Optional<String> findFailure() {
+    if (!status.hasMajority()) {
+      return Optional.of(
+          status.view().members().contains(member)
+              ? "the member cannot reach a majority, and refuses sends"
+              : "the member has not joined");
+    }
+    return diagnostics.stall().map(Stall::formatDescription).or(this::findArchiveFailure);
+  }
+
+  private Optional<String> findArchiveFailure() {
+    return status.archive().memberStates().stream()
+        .filter(it -> !it.state().isSyncing())
+        .findFirst()
+        .map(
+            it ->
+                "the archive of %s is %s. Stop no archive member that is not safe to stop."
+                    .formatted(it.member(), it.state().name().toLowerCase(Locale.ROOT)));
   }
 }

@@ -141,31 +141,40 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
   /** Thread-safe. */
   public MemberStatus getStatus() {
     MemberStatus published = status;
+    boolean isInMajority = hasMajority && !published.view().members().isEmpty();
     GroupState replayed = published.view().members().isEmpty() ? replayedState : null;
     return new MemberStatus(
         replayed == null ? published.view() : replayedView,
         replayed == null ? published.roles() : replayed.membership().roles(),
         finalState.getModules(),
-        hasMajority && !published.view().members().isEmpty(),
+        isInMajority,
         Math.max(published.orderedIndex(), orderedIndex),
         finalState.getSwaps(),
         finalState.getDepartures(),
-        getArchiveStatus(published.archive()),
+        getArchiveStatus(published.archive(), isInMajority),
         published.counters());
   }
 
   /** Adds what changes while a follower's protocol thread sleeps. */
-  private ArchiveStatus getArchiveStatus(ArchiveStatus published) {
+  private ArchiveStatus getArchiveStatus(ArchiveStatus published, boolean isInMajority) {
     List<ArchiveMember> states = archiveMembers;
     boolean areStatesCurrent =
         states.stream().map(ArchiveMember::member).toList().equals(published.members());
+    List<ArchiveMember> lastStates = areStatesCurrent ? states : published.memberStates();
     return new ArchiveStatus(
         published.generation(),
         published.members(),
         published.members().isEmpty() ? published.durableIndex() : orderedIndex,
         published.restart(),
         published.pendingRestart(),
-        areStatesCurrent ? states : published.memberStates());
+        isInMajority ? lastStates : lastStates.stream().map(StatusPublisher::expireState).toList());
+  }
+
+  /** States follow from the log, which a member without a majority no longer gets. */
+  private static ArchiveMember expireState(ArchiveMember last) {
+    ArchiveMember.State state =
+        last.state().isSyncing() ? ArchiveMember.State.STALLED : last.state();
+    return new ArchiveMember(last.member(), state, last.syncedIndex(), false);
   }
 
   /** Thread-safe. */

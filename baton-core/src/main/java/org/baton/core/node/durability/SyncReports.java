@@ -208,12 +208,7 @@ final class SyncReports {
 
   List<ArchiveMember> describe(List<Peer> members, int voterCount) {
     long syncedCount = members.stream().filter(it -> getState(it.id()) == State.SYNCED).count();
-    // Either of two archives has every durable slot, but delivery waits for a view that replaces
-    // the stopped one. That needs disks which may have failed unnoticed since the last view, so a
-    // majority must remain without the stopped member and one more.
-    int requiredOfTwo = Quorums.isMajority(voterCount - 2, voterCount) ? 1 : 2;
-    int requiredCount =
-        members.size() == 2 ? requiredOfTwo : Quorums.getMajoritySize(members.size());
+    int requiredCount = Quorums.countArchivesRequiredAfterStop(members.size(), voterCount);
     return members.stream()
         .map(
             member -> {

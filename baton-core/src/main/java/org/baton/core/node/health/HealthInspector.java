@@ -168,7 +168,7 @@ public final class HealthInspector {
       long silenceMillis = NANOSECONDS.toMillis(liveness.getSilenceNanos(peer));
       MemberHealth.State state =
           liveness.isOverdue(peer) ? MemberHealth.State.UNRESPONSIVE : MemberHealth.State.HEALTHY;
-      return new MemberHealth(state, 0, silenceMillis, 0, 0, Optional.empty());
+      return new MemberHealth(state, 0, silenceMillis, 0, 0, Optional.empty(), false);
     }
     // An unresponsive member is assumed to have consumed nothing since its last report.
     boolean isResponsive = statuses.findFreshReport(memberId).isPresent();
@@ -179,7 +179,8 @@ public final class HealthInspector {
         NANOSECONDS.toMillis(clock.getNanos() - member.receivedNanos()),
         member.nodeStatus().retainedBytes(),
         member.nodeStatus().executedSlot(),
-        Optional.ofNullable(throttleCauses.get(memberId)));
+        Optional.ofNullable(throttleCauses.get(memberId)),
+        member.getDisk().failed());
   }
 
   private MemberHealth.State classifyMember(ObservedMember member, Node node, long lagNanos) {

@@ -1,6 +1,7 @@
 package org.baton.core.node.health;
 
 import java.util.Optional;
+import org.baton.spi.codec.Since;
 
 /**
  * What a coordinator has observed of one member.
@@ -9,6 +10,7 @@ import java.util.Optional;
  *     is a checkpoint interval, and the maximum is 80 s.
  * @param silenceMillis the time since the coordinator's last frame from the member
  * @param throttleCause present if the member has made senders wait in the last few seconds
+ * @param hasDiskFailed a write to its data directory has lately failed, or has not returned
  */
 public record MemberHealth(
     State state,
@@ -16,7 +18,8 @@ public record MemberHealth(
     long silenceMillis,
     long retainedBytes,
     long executedSlot,
-    Optional<ThrottleCause> throttleCause) {
+    Optional<ThrottleCause> throttleCause,
+    @Since(3) boolean hasDiskFailed) {
   /** In ascending order of severity. */
   public enum State {
     HEALTHY,
