@@ -123,7 +123,7 @@ final class RolePolicy {
             // A failover or a suspicion demotes a node that still counts as responsive.
             .filter(node -> !liveness.isOverdue(node))
             .filter(node -> !ineligibleIds.contains(node.id()) && !slowNodes.contains(node))
-            .filter(this::hasCaughtUp)
+            .filter(node -> hasCaughtUp(node, liveness.getTiming()))
             .map(Peer::id)
             .toList();
     if ((!demotedIds.isEmpty() || !restoredIds.isEmpty()) && liveness.hasMajority()) {
@@ -164,7 +164,9 @@ final class RolePolicy {
    * capacity. So an overload demotes only those that lack CPU time, or fall far behind.
    */
   private boolean isExplainedByOverload(Peer node) {
-    return flow.isThrottled() && !responses.hasLateTimers(node) && hasCaughtUp(node);
+    // The overload's own queues must not raise the limit.
+    TimingConfig timing = liveness.getTiming().withRoundTrip(liveness.getMinRoundTripNanos());
+    return flow.isThrottled() && !responses.hasLateTimers(node) && hasCaughtUp(node, timing);
   }
 
   /** The probation is short while standbys or relays are scarce. */
@@ -177,12 +179,12 @@ final class RolePolicy {
     return isUrgent ? timing.getStallTimeoutNanos() : timing.getProbationNanos();
   }
 
-  private boolean hasCaughtUp(Peer node) {
+  private boolean hasCaughtUp(Peer node, TimingConfig timing) {
     return statuses
         .findLastStatus(node)
         .map(status -> flow.getLag(status.executedSlot(), clock.getNanos()))
         .filter(
-            it -> !it.isLowerBound() && it.nanos() < liveness.getTiming().getRecoveryTimeoutNanos())
+            it -> !it.isLowerBound() && it.nanos() < timing.getRecoveryTimeoutNanos())
         .isPresent();
   }
 }
