@@ -57,13 +57,22 @@ final class TargetDelay {
 
   private long cycleBeforeProbeNanos;
 
-  /** What was sent before the probe, and is not released yet. */
+  /** The window has not been filled since the load was light. */
+  private boolean isRampingUp;
+
+  /** What was sent before the measurement, and is not released yet. */
   private long earlierCost;
 
   /** Takes the interval since the last credit, in which the pace has passed {@code passedCost}. */
   void recordInterval(long nanos, long demand, long passedCost, Credit.Load load, long window) {
     if (isProbing() ? demand < probeWindow : load == Credit.Load.LIGHT) {
       restartMeasurement(window);
+      isRampingUp = load == Credit.Load.LIGHT;
+    } else if (isRampingUp && demand > window) {
+      // Senders start with their allowances, so the first window's cycle would look too long.
+      restartMeasurement(window);
+      earlierCost = window;
+      isRampingUp = false;
     } else if (earlierCost > 0) {
       earlierCost -= passedCost;
     } else if (demand > window && 2 * window > 3 * startWindow) {
