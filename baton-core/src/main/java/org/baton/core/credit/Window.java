@@ -41,6 +41,9 @@ public final class Window {
   /** The longest lag that has lowered the floor since it was last at {@link #idleCost}, or 0. */
   private long floorLagNanos;
 
+  /** The lag that the network explains. */
+  private long reportNanos;
+
   /** The released cost, decayed with the target delay as its time constant. */
   private double recentCost;
 
@@ -76,10 +79,16 @@ public final class Window {
    * follows a rise of the round trip only after seconds.
    */
   public void recordRoundTrip(long roundTripNanos) {
-    if (floorLagNanos > 0 && floorLagNanos < REPORT_ROUND_TRIP_COUNT * roundTripNanos) {
+    reportNanos = REPORT_ROUND_TRIP_COUNT * roundTripNanos;
+    if (floorLagNanos > 0 && floorLagNanos < reportNanos) {
       floorCost = idleCost;
       floorLagNanos = 0;
     }
+  }
+
+  /** Returns the longest lag that does not show slow or stalled applications. */
+  public long getLagLimitNanos(long targetDelayNanos) {
+    return Math.max(targetDelayNanos, reportNanos);
   }
 
   public void recordDurable(long index, long nowNanos) {
@@ -118,7 +127,7 @@ public final class Window {
     peakCost = Math.max(recentCost, peakDecay * peakCost);
 
     long lagNanos = durable.getAge(nowNanos);
-    if (lagNanos > targetDelayNanos && releasedCost > 0) {
+    if (lagNanos > getLagLimitNanos(targetDelayNanos) && releasedCost > 0) {
       floorCost = Math.clamp(recentCost, (double) CostLedger.computeCost(1, 0), floorCost);
       floorLagNanos = Math.max(floorLagNanos, lagNanos);
     } else if (lagNanos < targetDelayNanos / 2) {

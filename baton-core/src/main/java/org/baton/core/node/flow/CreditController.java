@@ -125,7 +125,7 @@ final class CreditController {
 
     boolean isStalled =
         Math.min(window.getLagNanos(nowNanos), nowNanos - paceAdvanceNanos)
-            > Math.min(targetDelayNanos, MAX_STALL_NANOS);
+            > Math.min(window.getLagLimitNanos(targetDelayNanos), MAX_STALL_NANOS);
     Credit.Load load = isStalled ? Credit.Load.STALLED : classifyDemand(totalCost);
     saturationNanos =
         switch (load) {
