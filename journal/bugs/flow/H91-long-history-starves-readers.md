@@ -27,6 +27,16 @@ The replicated state was read for the same mistake, and has bounds: 2,048 depart
 | 11 s of archiving, and a subscriber's catch-up | 460,288 and 10,604,660 | 28,161 and 33,229 |
 | A restart that copies about 20 segments | 283,783 and 29,939,840 | 8,748 and 46,464 |
 
+The finder's script passes with each reader. These are single runs on four CPUs of a busy machine, beside 42 MB/s of traffic.
+
+| Reader | About 160 files | About 5,400 files |
+| --- | --- | --- |
+| Subscriber | 90 MB/s, current after 2.5 s | 93 MB/s, 2.3 s |
+| Member | 129 MB/s, 4.0 s | 143 MB/s, 3.6 s |
+| Checkpoint | 72 MB/s, 15.8 s | 100 MB/s, 8.6 s |
+
+Archive seed 7002262, whose restart took 510 s of CPU time, now passes in 6.4 s. Its schedule may have changed since.
+
 `IndexedDiskTest` covers the changes of other programs.
 
 **What still grows.** A start reads all names, and the size of each history file. Each verification pass lists the directory once, and the ages are saved every ten minutes.

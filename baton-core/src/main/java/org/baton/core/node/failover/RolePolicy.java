@@ -183,8 +183,7 @@ final class RolePolicy {
     return statuses
         .findLastStatus(node)
         .map(status -> flow.getLag(status.executedSlot(), clock.getNanos()))
-        .filter(
-            it -> !it.isLowerBound() && it.nanos() < timing.getRecoveryTimeoutNanos())
+        .filter(it -> !it.isLowerBound() && it.nanos() < timing.getRecoveryTimeoutNanos())
         .isPresent();
   }
 }
