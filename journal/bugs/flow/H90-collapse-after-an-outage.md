@@ -15,7 +15,7 @@
 `OutageTest` runs four outages under an open load, and bounds the bytes that are written and not delivered. Its two even partitions fail without the fixes.
 The minority's partition and the pause stay within its bound either way.
 
-The finder's script on 20 real processes passed in four of four runs with a verdict. Between 1 and 2 s after the heal, the group delivered 3,890 to 8,567 messages of an offered 3,500, and 522 to 826 runs were repeated, against about 20,000.
+The finder's script on 20 real processes passed in five of five runs with a verdict, and so did its control. Between 1 and 2 s after the heal, the group delivered 3,890 to 8,567 messages of an offered 3,500, and 522 to 826 runs were repeated, against about 20,000.
 Two earlier runs and a control had no verdict, because the busy machine did not carry the load before the fault.
 
 **The same mistake elsewhere.** A minority that returns from a partition replays stale credits too, although the group has never stopped. The sender's rule covers that, and a bound at the leader would not.
