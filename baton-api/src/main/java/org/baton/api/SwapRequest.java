@@ -17,6 +17,7 @@ import java.util.UUID;
  *     credentials requires; otherwise empty
  * @param shadow see {@link #withShadow}
  * @param declaredLatency see {@link #withDeclaredLatency}
+ * @param expectedModules see {@link #withExpectedModules}
  */
 public record SwapRequest(
     String id,
@@ -25,7 +26,8 @@ public record SwapRequest(
     List<Artifact> artifacts,
     String authorization,
     Duration shadow,
-    Duration declaredLatency) {
+    Duration declaredLatency,
+    List<ModuleSpec> expectedModules) {
   public static final Duration MAX_SHADOW = Duration.ofMinutes(10);
   public static final Duration MAX_DECLARED_LATENCY = Duration.ofSeconds(1);
 
@@ -46,6 +48,7 @@ public record SwapRequest(
     requireNonNull(authorization, "authorization");
     modules = List.copyOf(modules);
     artifacts = List.copyOf(artifacts);
+    expectedModules = List.copyOf(expectedModules);
     if (modules.isEmpty() != (mode == Mode.ROLLBACK)) {
       throw new IllegalArgumentException(
           "mode " + mode + " cannot have " + modules.size() + " modules");
@@ -66,6 +69,17 @@ public record SwapRequest(
     this(id, mode, modules, artifacts, authorization, Duration.ZERO, Duration.ZERO);
   }
 
+  public SwapRequest(
+      String id,
+      Mode mode,
+      List<ModuleSpec> modules,
+      List<Artifact> artifacts,
+      String authorization,
+      Duration shadow,
+      Duration declaredLatency) {
+    this(id, mode, modules, artifacts, authorization, shadow, declaredLatency, List.of());
+  }
+
   public static SwapRequest of(ModuleSpec... modules) {
     return new SwapRequest(
         UUID.randomUUID().toString(), Mode.SWAP, List.of(modules), List.of(), "");
@@ -81,17 +95,17 @@ public record SwapRequest(
   }
 
   public SwapRequest withId(String newId) {
-    return new SwapRequest(newId, mode, modules, artifacts, authorization, shadow, declaredLatency);
+    return new SwapRequest(newId, mode, modules, artifacts, authorization, shadow, declaredLatency, expectedModules);
   }
 
   public SwapRequest withArtifacts(Artifact... jars) {
     return new SwapRequest(
-        id, mode, modules, List.of(jars), authorization, shadow, declaredLatency);
+        id, mode, modules, List.of(jars), authorization, shadow, declaredLatency, expectedModules);
   }
 
   public SwapRequest asDryRun() {
     return new SwapRequest(
-        id, Mode.DRY_RUN, modules, artifacts, authorization, shadow, declaredLatency);
+        id, Mode.DRY_RUN, modules, artifacts, authorization, shadow, declaredLatency, expectedModules);
   }
 
   /**
@@ -99,7 +113,7 @@ public record SwapRequest(
    * trial. It needs feature level 2.
    */
   public SwapRequest withShadow(Duration duration) {
-    return new SwapRequest(id, mode, modules, artifacts, authorization, duration, declaredLatency);
+    return new SwapRequest(id, mode, modules, artifacts, authorization, duration, declaredLatency, expectedModules);
   }
 
   /**
@@ -107,11 +121,20 @@ public record SwapRequest(
    * and its probation. It needs feature level 2.
    */
   public SwapRequest withDeclaredLatency(Duration latency) {
-    return new SwapRequest(id, mode, modules, artifacts, authorization, shadow, latency);
+    return new SwapRequest(id, mode, modules, artifacts, authorization, shadow, latency, expectedModules);
+  }
+
+  /**
+   * Names the active modules from which this request was derived. The group rejects the request
+   * unless all of them are still active, so it cannot undo a swap that its author has not seen.
+   */
+  public SwapRequest withExpectedModules(List<ModuleSpec> activeModules) {
+    return new SwapRequest(
+        id, mode, modules, artifacts, authorization, shadow, declaredLatency, activeModules);
   }
 
   public SwapRequest withAuthorization(String signature) {
-    return new SwapRequest(id, mode, modules, artifacts, signature, shadow, declaredLatency);
+    return new SwapRequest(id, mode, modules, artifacts, signature, shadow, declaredLatency, expectedModules);
   }
 
   /** Tells whether the request has a shadow or a declared latency. */

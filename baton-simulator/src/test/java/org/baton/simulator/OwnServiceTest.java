@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -266,6 +267,37 @@ final class OwnServiceTest {
           assertThat(rollback.modules()).containsExactly(module);
           assertThat(rollback.reason()).contains("in faulty: ", "planted");
           assertThat(latestCallers.values()).allSatisfy(OwnServiceTest::assertHasEveryReply);
+        });
+  }
+
+  @Test
+  void automaticRollbackAbortsASwapThatExpectsTheFailedModule() {
+    runWithProvider(
+        (cluster, module) -> {
+          var failure = new AtomicReference<Runnable>(() -> {});
+          ModuleSpec faulty =
+              module.withProvider("Echo", addProvider(cluster, "faulty", () -> failure.get().run()));
+          assertCompletes(cluster, faulty);
+          ModuleSpec derived = faulty.withInterceptor(addSuffixer(cluster, "a"));
+          SwapRequest request =
+              cluster
+                  .createSwap(SwapRequest.Mode.SWAP, List.of(derived), jars.getLast())
+                  .withExpectedModules(List.of(faulty));
+          // The paused member keeps the trial from starting before the rollback.
+          cluster.getFaults().pause(Scripts.listOrdinary(cluster).getLast(), Duration.ofMillis(400));
+          var outcome = Scripts.getLeader(cluster).swap(request);
+          cluster.runFor(Duration.ofMillis(20));
+
+          failure.set(
+              () -> {
+                throw new IllegalStateException("planted");
+              });
+          cluster.runFor(Duration.ofMillis(5));
+          failure.set(() -> {});
+
+          assertThat(cluster.await(outcome).reason()).contains("the group has replaced");
+          cluster.runFor(Duration.ofSeconds(1));
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
         });
   }
 

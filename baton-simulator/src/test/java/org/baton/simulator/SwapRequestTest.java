@@ -1,5 +1,8 @@
 package org.baton.simulator;
 
+import org.baton.core.platform.Release;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -221,6 +224,33 @@ final class SwapRequestTest {
           assertThat(rollBack(cluster).state()).isEqualTo(State.COMPLETED);
           assertThat(rollBack(cluster).state()).isEqualTo(State.REJECTED);
           assertThat(getModules(cluster)).contains(FIRST);
+        });
+  }
+
+  /** The member that gets the request still shows the expected modules. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void requestThroughALaggingMemberDoesNotUndoASwap(int level) {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(5).withRelease(new Release("test", Release.FIRST_LEVEL, level)),
+        cluster -> {
+          SimulatedMember lagging = Scripts.listOrdinary(cluster).getLast();
+          List<ModuleSpec> founding = getModules(cluster);
+          cluster.getFaults().partition(List.of(lagging), false, Duration.ofMillis(1900));
+          SwapRecord completed = cluster.await(Scripts.getLeader(cluster).swap(REQUEST));
+          assertThat(completed.state()).isEqualTo(State.COMPLETED);
+          assertThat(lagging.getStatus().modules()).isEqualTo(founding);
+
+          SwapRequest stale = SwapRequest.of(SECOND).withExpectedModules(founding);
+          SwapRecord outcome = cluster.await(lagging.swap(stale.withId("CHG-2")));
+
+          assertThat(outcome.state()).isEqualTo(State.REJECTED);
+          assertThat(outcome.reason()).contains("has replaced", "grid");
+          assertThat(getModules(cluster)).contains(FIRST);
+          SwapRequest current = stale.withId("CHG-3").withExpectedModules(List.of(FIRST));
+          assertThat(cluster.await(lagging.swap(current)).state()).isEqualTo(State.COMPLETED);
+          assertThat(submit(cluster, current).state()).isEqualTo(State.COMPLETED);
         });
   }
 

@@ -28,6 +28,13 @@ final class ModuleNames {
       return services.required().stream().map(Service::name).anyMatch(provided::contains);
     }
 
+    /** Tells whether it keeps no component of {@code kind}, whichever are active. */
+    private boolean replacesAllOf(ModuleKind kind) {
+      return description.kind() == kind
+          && services.role() == ModuleServices.Role.MAIN
+          && services.required().isEmpty();
+    }
+
     /** Describes what only one module of a swap can be. */
     private String describeRole() {
       String kind = Console.formatEnum(description.kind());
@@ -108,6 +115,15 @@ final class ModuleNames {
           }
         });
     return List.copyOf(specs.values());
+  }
+
+  /** Returns those of {@code active} from which {@link #createSpecs} has derived {@code specs}. */
+  static List<ModuleSpec> listBaseModules(
+      List<Candidate> modules, List<ModuleSpec> specs, List<ModuleSpec> active) {
+    return active.stream()
+        .filter(base -> specs.stream().anyMatch(spec -> spec.kind() == base.kind()))
+        .filter(base -> modules.stream().noneMatch(module -> module.replacesAllOf(base.kind())))
+        .toList();
   }
 
   static String describe(List<Candidate> modules) {

@@ -105,10 +105,11 @@ public final class SwapCommand extends ReplacementCommand {
     List<Candidate> modules = jars.isEmpty() ? selectBuiltIns(client) : selectJarModules(jars);
     MemberReport report = client.getStatus();
     boolean canCompare = report.upgrade().level() >= PendingSwap.COMPARISON_LEVEL;
-    List<ModuleSpec> specs =
-        ModuleNames.createSpecs(modules, parameters, removedNames, report.status().modules());
+    List<ModuleSpec> active = report.status().modules();
+    List<ModuleSpec> specs = ModuleNames.createSpecs(modules, parameters, removedNames, active);
     SwapRequest request =
         SwapRequest.of(specs.toArray(ModuleSpec[]::new))
+            .withExpectedModules(ModuleNames.listBaseModules(modules, specs, active))
             .withArtifacts(jars.values().toArray(Artifact[]::new))
             .withShadow(
                 requireNonNullElse(shadow, dryRun && canCompare ? DRY_RUN_SHADOW : Duration.ZERO))

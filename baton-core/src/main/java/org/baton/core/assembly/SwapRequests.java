@@ -95,7 +95,8 @@ final class SwapRequests {
             self.id(),
             grant.expiryMillis(),
             request.shadow().toNanos(),
-            request.declaredLatency().toNanos());
+            request.declaredLatency().toNanos(),
+ SwapProposal.computeDigests(request.expectedModules()));
     Submission sameId = submissions.get(request.id());
     if (sameId != null) {
       if (sameId.proposal().matchesRequest(request.mode(), request.modules())) {

@@ -133,7 +133,9 @@ final class DeploymentEditor {
     if (history.findRecord(proposal, orderedIndex).isPresent()) {
       return;
     }
+    Optional<String> conflict = proposal.findConflict(build().getModules());
     if (swap != null
+        && conflict.isEmpty()
         && swap.proposal().shadowNanos() > 0
         && proposal.mode() == SwapRequest.Mode.ROLLBACK
         && !rollbackModules.isEmpty()) {
@@ -143,7 +145,9 @@ final class DeploymentEditor {
     List<ModuleSpec> modules =
         proposal.mode() == SwapRequest.Mode.ROLLBACK ? rollbackModules : proposal.modules();
     PendingSwap requested = new PendingSwap(proposal, modules, List.of(), 0);
-    if (swap != null) {
+    if (conflict.isPresent()) {
+      record(requested, SwapRecord.State.REJECTED, conflict.get());
+    } else if (swap != null) {
       record(requested, SwapRecord.State.REJECTED, "swap " + swap.getId() + " is in progress");
     } else if (modules.isEmpty()) {
       record(requested, SwapRecord.State.REJECTED, "there is no swap to roll back");
@@ -299,6 +303,9 @@ final class DeploymentEditor {
       abortSwap(new Command.AbortSwap(swap.getId(), "the group has rolled back " + failed.spec()));
     }
     reinstall(failed.fallback());
+    if (swap != null) {
+      swap.proposal().findConflict(build().getModules()).ifPresent(this::abortPendingSwap);
+    }
     if (failed.awaitsStart()) {
       installations.put(fault.kind(), getInstallation(fault.kind()).withPendingStart());
       keptJarHashes =

@@ -1,5 +1,8 @@
 package org.baton.core.state;
 
+import org.baton.spi.codec.Codec;
+import java.util.UUID;
+import java.util.Optional;
 import java.time.Duration;
 import java.util.List;
 import org.baton.api.ModuleSpec;
@@ -12,6 +15,7 @@ import org.baton.spi.codec.Since;
  *
  * @param initiatorId the member that has the jars first
  * @param expiryMillis the expiry in {@code authorization}, or {@link #UNSIGNED}
+ * @param expectedDigests one for each of {@link SwapRequest#expectedModules}
  */
 public record SwapProposal(
     String id,
@@ -22,8 +26,12 @@ public record SwapProposal(
     long initiatorId,
     long expiryMillis,
     @Since(2) long shadowNanos,
-    @Since(2) long declaredLatencyNanos) {
+    @Since(2) long declaredLatencyNanos,
+    @Since(3) List<Long> expectedDigests) {
   public static final long UNSIGNED = 0;
+
+  /** From this feature level on, the log carries {@link #expectedDigests}. */
+  public static final int EXPECTATION_LEVEL = 3;
 
   public SwapProposal {
     // A decoded proposal must be a valid request too.
@@ -40,7 +48,25 @@ public record SwapProposal(
       String requester,
       long initiatorId,
       long expiryMillis) {
-    this(id, mode, modules, authorization, requester, initiatorId, expiryMillis, 0, 0);
+    this(id, mode, modules, authorization, requester, initiatorId, expiryMillis, 0, 0, List.of());
+  }
+
+  /** The results are replicated, so they must not change with a later level's fields. */
+  public static List<Long> computeDigests(List<ModuleSpec> specs) {
+    Codec<ModuleSpec> codec = Codec.of(ModuleSpec.class);
+    return specs.stream()
+        .map(spec -> UUID.nameUUIDFromBytes(codec.encodeAtLevel(spec, EXPECTATION_LEVEL)))
+        .map(UUID::getLeastSignificantBits)
+        .toList();
+  }
+
+  /** Returns the reason to refuse this request if it expects a module that is not active. */
+  public Optional<String> findConflict(List<ModuleSpec> activeModules) {
+    return expectedDigests.isEmpty() || computeDigests(activeModules).containsAll(expectedDigests)
+        ? Optional.empty()
+        : Optional.of(
+            "the request was built from modules that the group has replaced; build it again from "
+                + activeModules.stream().map(ModuleSpec::name).toList());
   }
 
   /** Tells whether this is the request with these values. A rollback names no modules. */

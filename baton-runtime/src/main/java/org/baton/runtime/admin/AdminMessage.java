@@ -47,7 +47,8 @@ sealed interface AdminMessage {
       List<byte[]> jars,
       String authorization,
       @Since(2) long shadowNanos,
-      @Since(2) long declaredLatencyNanos)
+      @Since(2) long declaredLatencyNanos,
+ @Since(3) List<ModuleSpec> expectedModules)
       implements AdminMessage {
     static Swap of(SwapRequest request) {
       List<byte[]> jars = request.artifacts().stream().map(Artifact::copyBytes).toList();
@@ -58,7 +59,7 @@ sealed interface AdminMessage {
           jars,
           request.authorization(),
           request.shadow().toNanos(),
-          request.declaredLatency().toNanos());
+          request.declaredLatency().toNanos(), request.expectedModules());
     }
 
     SwapRequest toRequest() {
@@ -70,7 +71,7 @@ sealed interface AdminMessage {
           artifacts,
           authorization,
           Duration.ofNanos(shadowNanos),
-          Duration.ofNanos(declaredLatencyNanos));
+          Duration.ofNanos(declaredLatencyNanos), expectedModules);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.baton.core.member.swap;
 
+import org.baton.core.member.send.BarrierSequence;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -48,18 +50,24 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
 
   private final Peer self;
   private final OwnNode node;
+  private final BarrierSequence barriers;
   private final Consumer<Termination> terminator;
   private final LoadedModules loaded;
   private final Timer requestTimer;
   private final Timer delayTimer;
   private final Map<String, SwapProposal> ownRequests = new LinkedHashMap<>();
+
+  /** The barrier of each own request whose expected modules this member has yet to check. */
+  private final Map<String, Long> barriersBySwapId = new HashMap<>();
+
   private final List<SwapRecord> finishedSwaps = new ArrayList<>();
   private @Nullable GroupState state;
   private Optional<SwapPreparation> preparation = Optional.empty();
   private String delayedSwapId = "";
   private boolean hasLoadedModules;
 
-  public SwapPreparer(ModuleContext context, LocalMember local, Consumer<Termination> terminator) {
+  public SwapPreparer(ModuleContext context, LocalMember local, BarrierSequence barriers, Consumer<Termination> terminator) {
+    this.barriers = barriers;
     this.self = local.self();
     this.node = context.require(OwnNode.SERVICE);
     this.terminator = terminator;
@@ -90,7 +98,11 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
       finishedSwaps.add(proposal.createRejection(node.getExecutedPosition().lastIndex(), refusal));
       return;
     }
-    ownRequests.putIfAbsent(proposal.id(), proposal);
+    if (ownRequests.putIfAbsent(proposal.id(), proposal) == null
+        && !proposal.expectedDigests().isEmpty()
+        && (state == null || state.getLevel() < SwapProposal.EXPECTATION_LEVEL)) {
+      barriersBySwapId.put(proposal.id(), barriers.requestBarrier());
+    }
     requestTimer.schedule(0);
   }
 
@@ -217,23 +229,46 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
     for (SwapProposal proposal : List.copyOf(ownRequests.values())) {
       findRecord(deployment, proposal)
           .filter(record -> record.state() != SwapRecord.State.PREPARING)
-          .ifPresent(
-              record -> {
-                ownRequests.remove(proposal.id());
-                finishedSwaps.add(record);
-              });
+          .ifPresent(this::finishRequest);
     }
+  }
+
+  private void finishRequest(SwapRecord outcome) {
+    ownRequests.remove(outcome.id());
+    barriersBySwapId.remove(outcome.id());
+    finishedSwaps.add(outcome);
   }
 
   private void submitRequests() {
     Deployment deployment = requireNonNull(state).deployment();
     finishRequests(deployment);
-    for (SwapProposal proposal : ownRequests.values()) {
+    for (SwapProposal proposal : List.copyOf(ownRequests.values())) {
       if (findRecord(deployment, proposal).isEmpty()) {
-        node.submit(new NodeRequest.Submit(new Command.StartSwap(proposal)));
+        submitRequest(proposal, deployment);
         requestTimer.schedule(ReplacementModule.RESUBMIT_INTERVAL_NANOS);
       }
     }
+  }
+
+  /**
+   * Below {@link SwapProposal#EXPECTATION_LEVEL}, this member checks the expected modules itself,
+   * once it has executed every slot that was decided before the request.
+   */
+  private void submitRequest(SwapProposal proposal, Deployment deployment) {
+    Long barrier = barriersBySwapId.get(proposal.id());
+    if (barrier != null) {
+      if (!barriers.isConfirmed(barrier)) {
+        return;
+      }
+      barriersBySwapId.remove(proposal.id());
+      Optional<String> conflict = proposal.findConflict(deployment.getModules());
+      if (conflict.isPresent()) {
+        finishRequest(
+            proposal.createRejection(node.getExecutedPosition().lastIndex(), conflict.get()));
+        return;
+      }
+    }
+    node.submit(new NodeRequest.Submit(new Command.StartSwap(proposal)));
   }
 
   private Optional<SwapRecord> findRecord(Deployment deployment, SwapProposal proposal) {
