@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,6 +63,15 @@ final class OwnServiceTest {
 
   public interface OtherEcho {
     void echo(int number);
+  }
+
+  public interface Scores {
+    void recordScore(long score);
+  }
+
+  /** A later version of {@link Scores}, whose new method has the index of the old one. */
+  public interface WeightedScores extends Scores {
+    void addWeight(long weight);
   }
 
   public interface Delay {
@@ -186,6 +196,39 @@ final class OwnServiceTest {
                       assertThat(caller.events)
                           .containsExactly(
                               "first", "replaced Echo", "second", "replaced Echo", "first"));
+        });
+  }
+
+  /** The replaced caller keeps its timer for 500 ms. */
+  @Test
+  void callOfAReplacedCallerDoesNotReachAnotherVersionOfTheService() {
+    runWithProvider(
+        (cluster, module) -> {
+          List<String> calls = new ArrayList<>();
+          WeightedScores scorer =
+              new WeightedScores() {
+                @Override
+                public void recordScore(long score) {
+                  calls.add("recordScore " + score);
+                }
+
+                @Override
+                public void addWeight(long weight) {
+                  calls.add("addWeight " + weight);
+                }
+              };
+          assertCompletes(cluster, addScoring(cluster, module, Scores.class, scorer, 1));
+
+          assertCompletes(cluster, addScoring(cluster, module, WeightedScores.class, scorer, 2));
+          cluster.runFor(Duration.ofSeconds(1));
+          SwapRequest rollback = cluster.createSwap(SwapRequest.Mode.ROLLBACK, List.of());
+          cluster.await(cluster.listActive().getLast().swap(rollback));
+          cluster.runFor(Duration.ofSeconds(1));
+
+          assertThat(Set.copyOf(calls)).containsOnly("recordScore 1", "recordScore 2");
+          assertThat(calls).endsWith("recordScore 1");
+          assertThat(cluster.listSwapOutcomes())
+              .allMatch(swap -> swap.state() == SwapRecord.State.COMPLETED);
         });
   }
 
@@ -448,6 +491,40 @@ final class OwnServiceTest {
               });
           return STATELESS_MODULE;
         });
+  }
+
+  /** Adds {@code scorer}, and a provider of Echo that sends it {@code score} from a timer. */
+  private <T extends Scores> ModuleSpec addScoring(
+      Cluster cluster, ModuleSpec module, Class<T> version, T scorer, long score) {
+    var service = new Service<>("Scores", version, Service.None.class, Service.None.class);
+    ModuleSpec caller =
+        addJar(
+            cluster,
+            "scored-echo",
+            ModuleServices.ofProvider(Echo.SERVICE, service),
+            (context, _) -> {
+              context.provide(Echo.SERVICE, (_, _) -> {});
+              Scores scores = context.require(service);
+              return new ProtocolModule() {
+                private final Timer timer = new Timer(context, this::start);
+
+                @Override
+                public void start() {
+                  scores.recordScore(score);
+                  timer.schedule(MILLISECONDS.toNanos(50));
+                }
+              };
+            });
+    ModuleSpec provider =
+        addJar(
+            cluster,
+            "scorer",
+            ModuleServices.ofProvider(service),
+            (context, _) -> {
+              context.provide(service, scorer);
+              return STATELESS_MODULE;
+            });
+    return module.withProvider("Echo", caller).withProvider("Scores", provider);
   }
 
   /** Passes requests on, and appends {@code name} to each notification. */

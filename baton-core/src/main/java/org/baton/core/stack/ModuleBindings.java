@@ -48,7 +48,7 @@ public record ModuleBindings(
   }
 
   static String formatName(Route route) {
-    return route.getService().name().replaceFirst(INSTANCE_SEPARATOR + "\\d+$", "");
+    return route.getService().name().replaceFirst(INSTANCE_SEPARATOR + "\\d+/.*", "");
   }
 
   private static List<String> listNames(Stream<Route> routes) {

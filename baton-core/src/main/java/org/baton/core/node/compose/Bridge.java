@@ -1,5 +1,8 @@
 package org.baton.core.node.compose;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.UUID;
+import java.util.List;
 import org.baton.core.stack.ModuleBindings;
 import org.baton.spi.Service;
 
@@ -11,10 +14,15 @@ public interface Bridge {
   /** {@link InterfaceCodec} defines the index and the arguments. */
   void call(int methodIndex, Object[] encodedArguments);
 
-  /** Returns the service that stands for {@code name} among the modules of one main instance. */
-  static Service<Bridge, Bridge, Bridge> createService(String name, long mainInstanceId) {
+  /**
+   * Returns the service that stands for {@code name} among the modules of one main instance. A
+   * method's index depends on the {@code signatures}, so each version of a service has its own.
+   */
+  static Service<Bridge, Bridge, Bridge> createService(
+      String name, List<String> signatures, long mainInstanceId) {
+    UUID digest = UUID.nameUUIDFromBytes(String.join(";", signatures).getBytes(UTF_8));
     return new Service<>(
-        name + ModuleBindings.INSTANCE_SEPARATOR + mainInstanceId,
+        name + ModuleBindings.INSTANCE_SEPARATOR + mainInstanceId + "/" + digest,
         Bridge.class,
         Bridge.class,
         Bridge.class);

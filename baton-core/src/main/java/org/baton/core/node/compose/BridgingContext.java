@@ -1,24 +1,25 @@
 package org.baton.core.node.compose;
 
-import java.util.Set;
+import static java.util.Objects.requireNonNull;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Service;
 
 /** The context of a module that uses {@code ownServices}, which it maps to their bridges. */
-record BridgingContext(ModuleContext next, Set<Service<?, ?, ?>> ownServices, long mainInstanceId)
+record BridgingContext(ModuleContext next, Map<Service<?, ?, ?>, Service<Bridge, Bridge, Bridge>> ownServices)
     implements ModuleContext {
   @Override
   public <Q> Q require(Service<Q, ?, ?> service) {
-    return ownServices.contains(service)
+    return ownServices.containsKey(service)
         ? createStub(service.requests(), next.require(getBridged(service)))
         : next.require(service);
   }
 
   @Override
   public <Q> void provide(Service<Q, ?, ?> service, Q provider) {
-    if (ownServices.contains(service)) {
+    if (ownServices.containsKey(service)) {
       next.provide(getBridged(service), createDispatcher(service.requests(), provider));
     } else {
       next.provide(service, provider);
@@ -27,21 +28,21 @@ record BridgingContext(ModuleContext next, Set<Service<?, ?, ?>> ownServices, lo
 
   @Override
   public <R> Listener<R> listen(Service<?, R, ?> service, R handler) {
-    return ownServices.contains(service)
+    return ownServices.containsKey(service)
         ? retype(next.listen(getBridged(service), createDispatcher(service.replies(), handler)))
         : next.listen(service, handler);
   }
 
   @Override
   public <R> Listener<R> listen(Service<?, R, ?> service, int id, R handler) {
-    return ownServices.contains(service)
+    return ownServices.containsKey(service)
         ? retype(next.listen(getBridged(service), id, createDispatcher(service.replies(), handler)))
         : next.listen(service, id, handler);
   }
 
   @Override
   public <N> void subscribe(Service<?, ?, N> service, N handler) {
-    if (ownServices.contains(service)) {
+    if (ownServices.containsKey(service)) {
       next.subscribe(getBridged(service), createDispatcher(service.notifications(), handler));
     } else {
       next.subscribe(service, handler);
@@ -50,21 +51,21 @@ record BridgingContext(ModuleContext next, Set<Service<?, ?, ?>> ownServices, lo
 
   @Override
   public <N> N getNotifier(Service<?, ?, N> service) {
-    return ownServices.contains(service)
+    return ownServices.containsKey(service)
         ? createStub(service.notifications(), next.getNotifier(getBridged(service)))
         : next.getNotifier(service);
   }
 
   @Override
   public <R> R getReplier(Service<?, R, ?> service, Listener<R> listener) {
-    return ownServices.contains(service)
+    return ownServices.containsKey(service)
         ? createStub(service.replies(), next.getReplier(getBridged(service), retype(listener)))
         : next.getReplier(service, listener);
   }
 
   @Override
   public <Q> void interceptRequests(Service<Q, ?, ?> service, UnaryOperator<Q> interceptor) {
-    if (ownServices.contains(service)) {
+    if (ownServices.containsKey(service)) {
       next.interceptRequests(getBridged(service), bridge(service.requests(), interceptor));
     } else {
       next.interceptRequests(service, interceptor);
@@ -73,7 +74,7 @@ record BridgingContext(ModuleContext next, Set<Service<?, ?, ?>> ownServices, lo
 
   @Override
   public <N> void interceptNotifications(Service<?, ?, N> service, UnaryOperator<N> interceptor) {
-    if (ownServices.contains(service)) {
+    if (ownServices.containsKey(service)) {
       next.interceptNotifications(
           getBridged(service), bridge(service.notifications(), interceptor));
     } else {
@@ -82,7 +83,7 @@ record BridgingContext(ModuleContext next, Set<Service<?, ?, ?>> ownServices, lo
   }
 
   private Service<Bridge, Bridge, Bridge> getBridged(Service<?, ?, ?> service) {
-    return Bridge.createService(service.name(), mainInstanceId);
+    return requireNonNull(ownServices.get(service));
   }
 
   private static <T> UnaryOperator<Bridge> bridge(Class<T> type, UnaryOperator<T> interceptor) {

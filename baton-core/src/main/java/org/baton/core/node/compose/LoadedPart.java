@@ -1,5 +1,6 @@
 package org.baton.core.node.compose;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,14 +45,25 @@ public record LoadedPart(
   public ModuleContext wrapContext(ModuleContext context, long mainInstanceId) {
     return signatures.isEmpty()
         ? context
-        : new BridgingContext(context, signatures.keySet(), mainInstanceId);
+        : new BridgingContext(context, createBridges(mainInstanceId));
   }
 
   /** Returns the services that the stack routes for the services of this part. */
   public List<Service<?, ?, ?>> listBridgedServices(long mainInstanceId) {
-    return signatures.keySet().stream()
-        .<Service<?, ?, ?>>map(service -> Bridge.createService(service.name(), mainInstanceId))
-        .toList();
+    return List.copyOf(createBridges(mainInstanceId).values());
+  }
+
+  /** Returns the one of {@link #listBridgedServices} that this part provides. */
+  public Optional<Service<?, ?, ?>> findProvidedBridge(long mainInstanceId) {
+    return services.provided().map(createBridges(mainInstanceId)::get);
+  }
+
+  private Map<Service<?, ?, ?>, Service<Bridge, Bridge, Bridge>> createBridges(long mainInstanceId) {
+    Map<Service<?, ?, ?>, Service<Bridge, Bridge, Bridge>> bridges = new LinkedHashMap<>();
+    signatures.forEach(
+        (service, methods) ->
+            bridges.put(service, Bridge.createService(service.name(), methods, mainInstanceId)));
+    return bridges;
   }
 
   private static boolean isBuiltIn(Service<?, ?, ?> service) {

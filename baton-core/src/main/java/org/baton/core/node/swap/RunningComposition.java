@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.baton.api.ModuleSpec;
-import org.baton.core.node.compose.Bridge;
 import org.baton.core.node.compose.Composition;
 import org.baton.core.node.compose.LoadedPart;
 import org.baton.core.stack.HandlerTimeBudget;
@@ -106,7 +105,7 @@ final class RunningComposition {
         ModuleSpec partSpec = partSpecs.get(index);
         stack.launchComponent(
             new ModuleIdentity(id, partSpec.name(), scope),
-            part.services().provided().map(it -> Bridge.createService(it.name(), mainId)),
+            part.findProvidedBridge(mainId),
             addInstance(id, part, partSpec, roster, onFixedRoles),
             createSupervisor(id, part, partSpec),
             timeAccount);
