@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
     exitCodeList = {
       "0:The modules are active, or passed the dry run.",
-      "1:The group refused the request, or has no majority. Nothing changed.",
+      "1:The group refused the request, or has no majority. The modules are unchanged.",
       AdminCommand.EXIT_BAD_INPUT_HELP,
       AdminCommand.EXIT_UNREACHABLE_HELP,
       "4:The outcome is unknown. See 'baton history'."

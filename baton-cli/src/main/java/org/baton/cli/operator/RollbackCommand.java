@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 /** {@code baton rollback}. */
 @Command(
     name = "rollback",
-    description = "Reinstall the modules that the last completed swap replaced.")
+    description = "Abort a shadow, and reinstall the modules that the last completed swap replaced.")
 public final class RollbackCommand extends ReplacementCommand {
   @Override
   List<SwapRequest> createRequests(AdminClient client) {

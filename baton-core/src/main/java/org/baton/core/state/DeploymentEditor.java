@@ -129,19 +129,17 @@ final class DeploymentEditor {
     }
   }
 
-  void startSwap(SwapProposal proposal) {
+  void startSwap(SwapProposal proposal, int level) {
     if (history.findRecord(proposal, orderedIndex).isPresent()) {
       return;
     }
     Optional<String> conflict = proposal.findConflict(build().getModules());
-    if (swap != null
-        && conflict.isEmpty()
-        && swap.proposal().shadowNanos() > 0
-        && proposal.mode() == SwapRequest.Mode.ROLLBACK
-        && !rollbackModules.isEmpty()) {
-      abortPendingSwap(
-          "the rollback " + proposal.id() + " does not wait for the end of its shadow");
-    }
+    Optional<Command.AbortSwap> abort =
+        Optional.ofNullable(swap)
+            .filter(_ -> conflict.isEmpty())
+            .filter(_ -> level >= PendingSwap.UNCONDITIONAL_ABORT_LEVEL || !rollbackModules.isEmpty())
+            .flatMap(pending -> pending.findAbortBy(proposal));
+    abort.ifPresent(it -> abortPendingSwap(it.reason()));
     List<ModuleSpec> modules =
         proposal.mode() == SwapRequest.Mode.ROLLBACK ? rollbackModules : proposal.modules();
     PendingSwap requested = new PendingSwap(proposal, modules, List.of(), 0);
@@ -150,7 +148,11 @@ final class DeploymentEditor {
     } else if (swap != null) {
       record(requested, SwapRecord.State.REJECTED, "swap " + swap.getId() + " is in progress");
     } else if (modules.isEmpty()) {
-      record(requested, SwapRecord.State.REJECTED, "there is no swap to roll back");
+      String reason =
+          abort
+              .map(it -> "it has aborted the swap " + it.swapId() + "; no earlier swap is left to roll back")
+              .orElse("there is no swap to roll back");
+      record(requested, SwapRecord.State.REJECTED, reason);
     } else {
       swap = requested;
       record(requested, SwapRecord.State.PREPARING, "");

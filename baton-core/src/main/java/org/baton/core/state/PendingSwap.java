@@ -1,5 +1,7 @@
 package org.baton.core.state;
 
+import org.baton.api.SwapRequest;
+import java.util.Optional;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +33,9 @@ public record PendingSwap(
   public static final String LEVEL_REFUSAL =
       "a shadow or a declared latency needs feature level 2; run 'baton upgrade finalize'";
 
+  /** From this feature level on, a rollback aborts a shadow even if it has no swap to undo. */
+  public static final int UNCONDITIONAL_ABORT_LEVEL = 3;
+
   /** The first ids of a trial: for its main modules, and for the fixed modules that drive them. */
   public static final int TRIAL_MODULE_IDS = 8;
 
@@ -54,6 +59,16 @@ public record PendingSwap(
   /** Returns how many ids a trial of {@code modules} reserves. The last are the components'. */
   public static int countTrialIds(Collection<ModuleSpec> modules) {
     return TRIAL_MODULE_IDS + modules.stream().mapToInt(it -> it.components().size()).sum();
+  }
+
+  /** Returns the abort of this swap, if it has a shadow and {@code request} is a rollback. */
+  public Optional<Command.AbortSwap> findAbortBy(SwapProposal request) {
+    return proposal.shadowNanos() > 0 && request.mode() == SwapRequest.Mode.ROLLBACK
+        ? Optional.of(
+            new Command.AbortSwap(
+                getId(),
+                "the rollback " + request.id() + " does not wait for the end of its shadow"))
+        : Optional.empty();
   }
 
   public boolean isInTrial() {

@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import org.baton.api.ModuleComparison;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -106,6 +107,21 @@ public record SwapHistory(
               "the request is older than the swap history, so it may already have run"));
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns the latency that the swap with {@code trial} has declared, or a later completed swap of
+   * its kind. The last declaration counts.
+   */
+  public long getDeclaredLatencyMicros(ModuleComparison trial) {
+    return listRecords().reversed().stream()
+        .filter(swap -> swap.state() == SwapRecord.State.COMPLETED)
+        .flatMap(swap -> swap.comparisons().stream())
+        .takeWhile(comparison -> !comparison.equals(trial))
+        .filter(it -> it.kind() == trial.kind() && it.declaredLatencyMicros() > 0)
+        .findFirst()
+        .orElse(trial)
+        .declaredLatencyMicros();
   }
 
   /** Appends {@code added}, which replaces the pending entry of its request. */

@@ -122,7 +122,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
             membership = MembershipRules.demoteLeader(membership);
           }
         }
-        case Command.StartSwap start -> editor.startSwap(start.proposal());
+        case Command.StartSwap start -> editor.startSwap(start.proposal(), current.getLevel());
         case Command.ApproveSwap approval -> editor.approveSwap(approval, current.membership());
         case Command.AbortSwap abort -> editor.abortSwap(abort);
         case Command.RestartModule request -> editor.restartModule(request);

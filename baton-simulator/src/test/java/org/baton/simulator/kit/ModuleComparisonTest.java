@@ -413,6 +413,54 @@ final class ModuleComparisonTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void rollbackAbortsTheShadowOfTheFirstSwap(int level) {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(3).withRelease(new Release("test", Release.FIRST_LEVEL, level)),
+        cluster -> {
+          List<ModuleSpec> founding = getModules(cluster);
+          CompletableFuture<SwapRecord> shadow =
+              Scripts.getLeader(cluster)
+                  .swap(createRequest(cluster, TOTAL_ORDER).withShadow(Duration.ofSeconds(5)));
+          cluster.runFor(Duration.ofSeconds(1));
+
+          SwapRecord rollback =
+              submit(cluster, cluster.createSwap(SwapRequest.Mode.ROLLBACK, List.of()));
+
+          assertState(cluster.await(shadow), ABORTED);
+          assertThat(shadow.resultNow().reason()).contains(rollback.id());
+          assertState(rollback, REJECTED);
+          if (level == 3) {
+            assertThat(rollback.reason()).contains("has aborted the swap " + shadow.resultNow().id());
+          }
+          assertThat(getModules(cluster)).isEqualTo(founding);
+        });
+  }
+
+  /** The module adds 50 ms after the second swap. */
+  @ParameterizedTest
+  @CsvSource({"0, 50, false", "50, 0, false", "50, 5, true", "0, 0, true"})
+  void probationUsesTheLastLatencyThatARepeatedSwapDeclares(
+      int firstMillis, int secondMillis, boolean isRolledBack) {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          SwapRequest request = createRequest(cluster, TOTAL_ORDER);
+          SwapRequest first = request.withDeclaredLatency(Duration.ofMillis(firstMillis));
+          SwapRequest second =
+              request.withId("repeated").withDeclaredLatency(Duration.ofMillis(secondMillis));
+          assertState(submit(cluster, first), COMPLETED);
+          assertState(submit(cluster, second), COMPLETED);
+
+          delay = DELAY;
+          cluster.runFor(Duration.ofSeconds(6));
+
+          assertThat(findRollback(cluster).isPresent()).isEqualTo(isRolledBack);
+        });
+  }
+
   @Test
   void level1ComparesNothingAndRejectsAShadow() {
     delay = DELAY;

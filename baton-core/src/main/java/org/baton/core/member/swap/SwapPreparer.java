@@ -268,7 +268,19 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
         return;
       }
     }
-    node.submit(new NodeRequest.Submit(new Command.StartSwap(proposal)));
+    node.submit(new NodeRequest.Submit(createNextCommand(proposal, deployment)));
+  }
+
+  /** A rollback follows the abort of a shadow, at a level where it would not cause that itself. */
+  private Command createNextCommand(SwapProposal proposal, Deployment deployment) {
+    boolean needsAbort =
+        requireNonNull(state).getLevel() < PendingSwap.UNCONDITIONAL_ABORT_LEVEL
+            && deployment.rollbackModules().isEmpty();
+    return deployment
+        .pendingSwap()
+        .filter(_ -> needsAbort)
+        .<Command>flatMap(pending -> pending.findAbortBy(proposal))
+        .orElseGet(() -> new Command.StartSwap(proposal));
   }
 
   private Optional<SwapRecord> findRecord(Deployment deployment, SwapProposal proposal) {

@@ -1,5 +1,6 @@
 package org.baton.core.node.compare;
 
+import org.baton.core.state.SwapHistory;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -273,7 +274,9 @@ public final class ModuleComparer {
     var judge =
         new RegressionJudge(
             installation.fallback(), installation.spec(), evidence.current(), timerSlack, nowNanos);
-    judge.declareLatency(MICROSECONDS.toNanos(evidence.declaredLatencyMicros()));
+    // A module that replaces itself keeps the baseline and the end of its first trial.
+    SwapHistory swaps = requireNonNull(state).deployment().history();
+    judge.declareLatency(MICROSECONDS.toNanos(swaps.getDeclaredLatencyMicros(evidence)));
     long endNanos = nowNanos + PROBATION_NANOS - Math.clamp(ageNanos, 0, PROBATION_NANOS);
     probations.put(kind, new Probation(installation.installationId(), endNanos, judge));
     timer.scheduleIfIdle(0);
