@@ -95,7 +95,8 @@ public record SwapRequest(
   }
 
   public SwapRequest withId(String newId) {
-    return new SwapRequest(newId, mode, modules, artifacts, authorization, shadow, declaredLatency, expectedModules);
+    return new SwapRequest(
+        newId, mode, modules, artifacts, authorization, shadow, declaredLatency, expectedModules);
   }
 
   public SwapRequest withArtifacts(Artifact... jars) {
@@ -105,7 +106,14 @@ public record SwapRequest(
 
   public SwapRequest asDryRun() {
     return new SwapRequest(
-        id, Mode.DRY_RUN, modules, artifacts, authorization, shadow, declaredLatency, expectedModules);
+        id,
+        Mode.DRY_RUN,
+        modules,
+        artifacts,
+        authorization,
+        shadow,
+        declaredLatency,
+        expectedModules);
   }
 
   /**
@@ -113,7 +121,8 @@ public record SwapRequest(
    * trial. It needs feature level 2.
    */
   public SwapRequest withShadow(Duration duration) {
-    return new SwapRequest(id, mode, modules, artifacts, authorization, duration, declaredLatency, expectedModules);
+    return new SwapRequest(
+        id, mode, modules, artifacts, authorization, duration, declaredLatency, expectedModules);
   }
 
   /**
@@ -121,7 +130,8 @@ public record SwapRequest(
    * and its probation. It needs feature level 2.
    */
   public SwapRequest withDeclaredLatency(Duration latency) {
-    return new SwapRequest(id, mode, modules, artifacts, authorization, shadow, latency, expectedModules);
+    return new SwapRequest(
+        id, mode, modules, artifacts, authorization, shadow, latency, expectedModules);
   }
 
   /**
@@ -134,7 +144,8 @@ public record SwapRequest(
   }
 
   public SwapRequest withAuthorization(String signature) {
-    return new SwapRequest(id, mode, modules, artifacts, signature, shadow, declaredLatency, expectedModules);
+    return new SwapRequest(
+        id, mode, modules, artifacts, signature, shadow, declaredLatency, expectedModules);
   }
 
   /** Tells whether the request has a shadow or a declared latency. */

@@ -1,7 +1,5 @@
 package org.baton.simulator;
 
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,8 +8,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -319,7 +319,8 @@ final class OwnServiceTest {
         (cluster, module) -> {
           var failure = new AtomicReference<Runnable>(() -> {});
           ModuleSpec faulty =
-              module.withProvider("Echo", addProvider(cluster, "faulty", () -> failure.get().run()));
+              module.withProvider(
+                  "Echo", addProvider(cluster, "faulty", () -> failure.get().run()));
           assertCompletes(cluster, faulty);
           ModuleSpec derived = faulty.withInterceptor(addSuffixer(cluster, "a"));
           SwapRequest request =
@@ -327,7 +328,9 @@ final class OwnServiceTest {
                   .createSwap(SwapRequest.Mode.SWAP, List.of(derived), jars.getLast())
                   .withExpectedModules(List.of(faulty));
           // The paused member keeps the trial from starting before the rollback.
-          cluster.getFaults().pause(Scripts.listOrdinary(cluster).getLast(), Duration.ofMillis(400));
+          cluster
+              .getFaults()
+              .pause(Scripts.listOrdinary(cluster).getLast(), Duration.ofMillis(400));
           var outcome = Scripts.getLeader(cluster).swap(request);
           cluster.runFor(Duration.ofMillis(20));
 

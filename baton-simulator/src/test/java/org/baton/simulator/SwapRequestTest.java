@@ -1,8 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.core.platform.Release;
-import org.baton.simulator.cluster.ClusterSettings;
-import org.baton.simulator.cluster.SimulatedMember;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +19,10 @@ import org.baton.api.SwapRequest;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.core.platform.Release;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.spi.ModuleFactory;
 import org.jspecify.annotations.Nullable;

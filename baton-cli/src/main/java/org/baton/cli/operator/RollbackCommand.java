@@ -8,7 +8,8 @@ import picocli.CommandLine.Command;
 /** {@code baton rollback}. */
 @Command(
     name = "rollback",
-    description = "Abort a shadow, and reinstall the modules that the last completed swap replaced.")
+    description =
+        "Abort a shadow, and reinstall the modules that the last completed swap replaced.")
 public final class RollbackCommand extends ReplacementCommand {
   @Override
   List<SwapRequest> createRequests(AdminClient client) {

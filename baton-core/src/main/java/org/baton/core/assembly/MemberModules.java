@@ -88,7 +88,8 @@ record MemberModules(
             FixedModule.JAR_LIBRARY, context -> new JarLibrary(context, local, protocolExecutor));
     SwapPreparer preparer =
         stack.install(
-            FixedModule.PREPARATION, context -> new SwapPreparer(context, local, status.getBarrierSequence(), terminator));
+            FixedModule.PREPARATION,
+            context -> new SwapPreparer(context, local, status.getBarrierSequence(), terminator));
     Optional<HistoryRetention> retention =
         local
             .platform()

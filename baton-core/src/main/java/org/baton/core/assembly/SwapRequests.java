@@ -96,7 +96,7 @@ final class SwapRequests {
             grant.expiryMillis(),
             request.shadow().toNanos(),
             request.declaredLatency().toNanos(),
- SwapProposal.computeDigests(request.expectedModules()));
+            SwapProposal.computeDigests(request.expectedModules()));
     Submission sameId = submissions.get(request.id());
     if (sameId != null) {
       if (sameId.proposal().matchesRequest(request.mode(), request.modules())) {

@@ -137,7 +137,8 @@ final class DeploymentEditor {
     Optional<Command.AbortSwap> abort =
         Optional.ofNullable(swap)
             .filter(_ -> conflict.isEmpty())
-            .filter(_ -> level >= PendingSwap.UNCONDITIONAL_ABORT_LEVEL || !rollbackModules.isEmpty())
+            .filter(
+                _ -> level >= PendingSwap.UNCONDITIONAL_ABORT_LEVEL || !rollbackModules.isEmpty())
             .flatMap(pending -> pending.findAbortBy(proposal));
     abort.ifPresent(it -> abortPendingSwap(it.reason()));
     List<ModuleSpec> modules =
@@ -150,7 +151,11 @@ final class DeploymentEditor {
     } else if (modules.isEmpty()) {
       String reason =
           abort
-              .map(it -> "it has aborted the swap " + it.swapId() + "; no earlier swap is left to roll back")
+              .map(
+                  it ->
+                      "it has aborted the swap "
+                          + it.swapId()
+                          + "; no earlier swap is left to roll back")
               .orElse("there is no swap to roll back");
       record(requested, SwapRecord.State.REJECTED, reason);
     } else {

@@ -1,15 +1,15 @@
 package org.baton.core.state;
 
-import org.baton.api.SwapRequest;
-import java.util.Optional;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.baton.api.ModuleComparison;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.api.SwapRequest;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.codec.Since;
 

@@ -1,6 +1,5 @@
 package org.baton.core.state;
 
-import org.baton.api.ModuleComparison;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.baton.api.ModuleComparison;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.core.platform.Release;

@@ -1,13 +1,13 @@
 package org.baton.core.state;
 
-import org.baton.spi.codec.Codec;
-import java.util.UUID;
-import java.util.Optional;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.Since;
 
 /**

@@ -48,7 +48,7 @@ sealed interface AdminMessage {
       String authorization,
       @Since(2) long shadowNanos,
       @Since(2) long declaredLatencyNanos,
- @Since(3) List<ModuleSpec> expectedModules)
+      @Since(3) List<ModuleSpec> expectedModules)
       implements AdminMessage {
     static Swap of(SwapRequest request) {
       List<byte[]> jars = request.artifacts().stream().map(Artifact::copyBytes).toList();
@@ -59,7 +59,8 @@ sealed interface AdminMessage {
           jars,
           request.authorization(),
           request.shadow().toNanos(),
-          request.declaredLatency().toNanos(), request.expectedModules());
+          request.declaredLatency().toNanos(),
+          request.expectedModules());
     }
 
     SwapRequest toRequest() {
@@ -71,7 +72,8 @@ sealed interface AdminMessage {
           artifacts,
           authorization,
           Duration.ofNanos(shadowNanos),
-          Duration.ofNanos(declaredLatencyNanos), expectedModules);
+          Duration.ofNanos(declaredLatencyNanos),
+          expectedModules);
     }
   }
 

@@ -433,7 +433,8 @@ final class ModuleComparisonTest {
           assertThat(shadow.resultNow().reason()).contains(rollback.id());
           assertState(rollback, REJECTED);
           if (level == 3) {
-            assertThat(rollback.reason()).contains("has aborted the swap " + shadow.resultNow().id());
+            assertThat(rollback.reason())
+                .contains("has aborted the swap " + shadow.resultNow().id());
           }
           assertThat(getModules(cluster)).isEqualTo(founding);
         });

@@ -1,10 +1,9 @@
 package org.baton.core.member.swap;
 
-import org.baton.core.member.send.BarrierSequence;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
+import org.baton.core.member.send.BarrierSequence;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.member.transfer.PreparationOrder;
 import org.baton.core.node.swap.LoadedModules;
@@ -66,7 +66,11 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
   private String delayedSwapId = "";
   private boolean hasLoadedModules;
 
-  public SwapPreparer(ModuleContext context, LocalMember local, BarrierSequence barriers, Consumer<Termination> terminator) {
+  public SwapPreparer(
+      ModuleContext context,
+      LocalMember local,
+      BarrierSequence barriers,
+      Consumer<Termination> terminator) {
     this.barriers = barriers;
     this.self = local.self();
     this.node = context.require(OwnNode.SERVICE);

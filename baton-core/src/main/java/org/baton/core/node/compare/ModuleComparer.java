@@ -1,6 +1,5 @@
 package org.baton.core.node.compare;
 
-import org.baton.core.state.SwapHistory;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -40,6 +39,7 @@ import org.baton.core.state.GroupState;
 import org.baton.core.state.Installation;
 import org.baton.core.state.Node;
 import org.baton.core.state.PendingSwap;
+import org.baton.core.state.SwapHistory;
 import org.baton.core.system.BulkChannel;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;

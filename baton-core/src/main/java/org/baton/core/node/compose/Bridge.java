@@ -1,8 +1,9 @@
 package org.baton.core.node.compose;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.UUID;
+
 import java.util.List;
+import java.util.UUID;
 import org.baton.core.stack.ModuleBindings;
 import org.baton.spi.Service;
 

@@ -1,6 +1,7 @@
 package org.baton.core.node.compose;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.baton.spi.Listener;
@@ -8,7 +9,8 @@ import org.baton.spi.ModuleContext;
 import org.baton.spi.Service;
 
 /** The context of a module that uses {@code ownServices}, which it maps to their bridges. */
-record BridgingContext(ModuleContext next, Map<Service<?, ?, ?>, Service<Bridge, Bridge, Bridge>> ownServices)
+record BridgingContext(
+    ModuleContext next, Map<Service<?, ?, ?>, Service<Bridge, Bridge, Bridge>> ownServices)
     implements ModuleContext {
   @Override
   public <Q> Q require(Service<Q, ?, ?> service) {

@@ -1,10 +1,10 @@
 package org.baton.core.node.compose;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.spi.ModuleContext;
@@ -58,7 +58,8 @@ public record LoadedPart(
     return services.provided().map(createBridges(mainInstanceId)::get);
   }
 
-  private Map<Service<?, ?, ?>, Service<Bridge, Bridge, Bridge>> createBridges(long mainInstanceId) {
+  private Map<Service<?, ?, ?>, Service<Bridge, Bridge, Bridge>> createBridges(
+      long mainInstanceId) {
     Map<Service<?, ?, ?>, Service<Bridge, Bridge, Bridge>> bridges = new LinkedHashMap<>();
     signatures.forEach(
         (service, methods) ->
