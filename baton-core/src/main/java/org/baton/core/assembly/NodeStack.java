@@ -165,6 +165,7 @@ public final class NodeStack {
     store.setBlockLog(log);
     network.setTermHandler(store::recordNewDelegate);
     store.setObserver(replacement.getComparer().getLiveMeter());
+    outbox.setObserver(replacement.getComparer().getLiveMeter());
     services.abandonWhen(this::isDeposed);
     services.start();
   }

@@ -7,6 +7,12 @@ import org.baton.core.block.RunBatch;
 public interface BlockObserver {
   BlockObserver NONE = new BlockObserver() {};
 
+  /** The module gets runs of this node. */
+  default void onOffered(RunBatch batch) {}
+
+  /** The module has passed runs on, which may have been released meanwhile. */
+  default void onPassedOn(RunBatch batch) {}
+
   /** The module has chosen a writer for runs of this node. */
   default void onAppended(RunBatch batch) {}
 

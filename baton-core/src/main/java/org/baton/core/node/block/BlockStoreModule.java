@@ -179,6 +179,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       throw new ContractViolation(
           "append was given a run of the live instance; instances must share no state, such as a static field");
     }
+    observer.onPassedOn(batch);
     List<SealedRun> runs = batch.getRuns().stream().filter(it -> !it.isReleased()).toList();
     if (runs.isEmpty()) {
       return;

@@ -1,5 +1,7 @@
 package org.baton.core.node.compare;
 
+import org.baton.spi.codec.Since;
+import java.util.Optional;
 import java.util.List;
 import org.baton.api.ModuleKind;
 
@@ -24,7 +26,15 @@ sealed interface ComparisonMessage {
       long frameCount,
       long uploadBytes,
       long falseSuspicionCount,
-      List<Arrival> arrivals) {}
+      List<Arrival> arrivals,
+      @Since(3) Optional<RunLosses> runLosses) {}
+
+  /**
+   * The batches of a node that its multicast module has appended or lost.
+   *
+   * @param missingNanos the age of the oldest batch that may yet count as lost, or 0
+   */
+  record RunLosses(long appendedCount, long lostCount, long missingNanos) {}
 
   /** A block's first new run. Each time is from the wall clock of the node where it was taken. */
   record Arrival(long writerId, long senderId, long sentEpochMicros, long arrivalEpochMicros) {}

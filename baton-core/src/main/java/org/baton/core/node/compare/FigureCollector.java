@@ -1,5 +1,7 @@
 package org.baton.core.node.compare;
 
+import org.baton.core.node.compare.ComparisonMessage.RunLosses;
+import java.util.List;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.Arrays;
@@ -19,6 +21,8 @@ final class FigureCollector {
     long handlerNanos;
     long frameCount;
     long uploadBytes;
+    long appendedCount;
+    long lostCount;
 
     long toRate(long amount) {
       return Math.round(1e9 * (double) amount / (double) Math.max(elapsedNanos, 1));
@@ -55,7 +59,20 @@ final class FigureCollector {
     sum.handlerNanos += usage.handlerNanos();
     sum.frameCount += usage.frameCount();
     sum.uploadBytes += usage.uploadBytes();
+    sum.appendedCount += usage.runLosses().map(RunLosses::appendedCount).orElse(0L);
+    sum.lostCount += usage.runLosses().map(RunLosses::lostCount).orElse(0L);
     falseSuspicionCount += usage.falseSuspicionCount();
+  }
+
+  /** Tells whether most nodes that have sent batches have lost over {@code maxFraction} of them. */
+  boolean losesRuns(double maxFraction) {
+    List<NodeTotals> senders =
+        totals.values().stream().filter(it -> it.appendedCount + it.lostCount > 0).toList();
+    long lossyCount =
+        senders.stream()
+            .filter(it -> it.lostCount > maxFraction * (double) (it.appendedCount + it.lostCount))
+            .count();
+    return 2 * lossyCount > senders.size();
   }
 
   Set<Peer> getNodes() {

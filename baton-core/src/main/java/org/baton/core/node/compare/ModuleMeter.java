@@ -1,5 +1,7 @@
 package org.baton.core.node.compare;
 
+import org.baton.core.node.compare.ComparisonMessage.RunLosses;
+import java.util.Optional;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -50,6 +52,8 @@ public final class ModuleMeter implements BlockObserver, FailureDetector.Events 
   private final ModuleFrames frames;
   private final Map<ModuleKind, Long> lastTakeNanos = new EnumMap<>(ModuleKind.class);
   private final ArrayDeque<StoredRun> storedRuns = new ArrayDeque<>();
+  private final RunLossCounter runLosses = new RunLossCounter();
+  private List<Long> multicastModuleIds = List.of();
   private long[] recentRunHashes = {};
   private final Map<Peer, Long> suspicionNanos = new HashMap<>();
   private Function<ModuleKind, List<Long>> moduleIds = _ -> List.of();
@@ -88,6 +92,20 @@ public final class ModuleMeter implements BlockObserver, FailureDetector.Events 
   /** A new detector starts without suspicions, which does not refute those of its predecessor. */
   void forgetSuspicions() {
     suspicionNanos.clear();
+  }
+
+  @Override
+  public void onOffered(RunBatch batch) {
+    if (isRecording) {
+      runLosses.recordOffer(batch.getTimestampMicros(), platform.nanoTime());
+    }
+  }
+
+  @Override
+  public void onPassedOn(RunBatch batch) {
+    if (isRecording) {
+      runLosses.recordAppend(batch.getTimestampMicros());
+    }
   }
 
   @Override
@@ -172,10 +190,11 @@ public final class ModuleMeter implements BlockObserver, FailureDetector.Events 
     boolean isMulticast = kind == ModuleKind.RELIABLE_MULTICAST;
     long byteCount = isMulticast ? uploadBytes : 0;
     uploadBytes -= byteCount;
+    Optional<RunLosses> losses = isMulticast ? Optional.of(takeLosses(nowNanos)) : Optional.empty();
     List<Arrival> arrivals = isMulticast ? takeArrivals(nowNanos) : List.of();
     long suspicionCount = kind == ModuleKind.FAILURE_DETECTOR ? takeFalseSuspicionCount() : 0;
     return lastNanos == null || nowNanos - lastNanos > IDLE_TIMEOUT_NANOS
-        ? new Usage(kind, 0, 0, 0, 0, 0, List.of())
+        ? new Usage(kind, 0, 0, 0, 0, 0, List.of(), Optional.empty())
         : new Usage(
             kind,
             nowNanos - lastNanos,
@@ -183,7 +202,18 @@ public final class ModuleMeter implements BlockObserver, FailureDetector.Events 
             frameCount,
             byteCount,
             suspicionCount,
-            arrivals);
+            arrivals,
+            losses);
+  }
+
+  /** A replaced instance need not append the batches that it holds. */
+  private RunLosses takeLosses(long nowNanos) {
+    List<Long> currentIds = moduleIds.apply(ModuleKind.RELIABLE_MULTICAST);
+    if (!isRecording || !currentIds.equals(multicastModuleIds)) {
+      runLosses.clear();
+    }
+    multicastModuleIds = currentIds;
+    return runLosses.takeLosses(nowNanos);
   }
 
   private List<Arrival> takeArrivals(long nowNanos) {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A sample is <b>late</b> if it exceeds that module's p99 by the declared latency and 25 ms. A
  * window of time <b>regresses</b> if over 1% of the samples are late beyond what the {@link
  * ProbeHistory} explains, in most lanes and on most nodes. Three such windows, less the others
- * between them, are a regression. See journal/decisions/module-comparison.md.
+ * between them, are a regression. A multicast module's window also regresses if its samples are missing. See journal/decisions/module-comparison.md.
  */
 final class RegressionJudge {
   private static final long MAX_ADDED_NANOS = MILLISECONDS.toNanos(25);
@@ -81,6 +81,8 @@ final class RegressionJudge {
   private final Set<Long> repliedNodeIds = new HashSet<>();
   private final Set<Long> sendingNodeIds = new HashSet<>();
   private final Set<Long> absentNodeIds = new HashSet<>();
+  private final Map<Long, Long> missingNanosByNodeId = new HashMap<>();
+  private long lastSampleNanos;
   private boolean lackedInstance;
   private long declaredLatencyNanos;
   private long settledNanos;
@@ -90,6 +92,7 @@ final class RegressionJudge {
   private int windowCount;
   private int score;
   private boolean wasOnTime;
+  private boolean wasSilent;
   private boolean hasOccupiedThread;
   private long lastLimitNanos;
   private boolean needsFrequentProbes;
@@ -111,6 +114,7 @@ final class RegressionJudge {
     this.trialBaseline = trialBaseline;
     this.timerSlackNanos = timerSlack.toNanos();
     this.settledNanos = nowNanos;
+    this.lastSampleNanos = nowNanos;
     this.total = new Period(nowNanos);
     this.window = new Period(nowNanos);
     this.windowNanos = trialBaseline == null ? FIRST_WINDOW_NANOS : MAX_WINDOW_NANOS;
@@ -131,6 +135,7 @@ final class RegressionJudge {
     window.select(isCandidate).addDelay(sample.getDelayNanos());
     if (isCandidate) {
       samples.add(sample);
+      wasSilent = false;
     }
   }
 
@@ -139,6 +144,7 @@ final class RegressionJudge {
     window.select(isCandidate).addUsage(node, usage);
     if (isCandidate && usage.elapsedNanos() > 0) {
       repliedNodeIds.add(node.id());
+      usage.runLosses().ifPresent(it -> missingNanosByNodeId.put(node.id(), it.missingNanos()));
       if (usage.frameCount() > 0) {
         sendingNodeIds.add(node.id());
       }
@@ -156,6 +162,7 @@ final class RegressionJudge {
 
   void retainNodes(Set<Long> nodeIds) {
     absentNodeIds.retainAll(nodeIds);
+    missingNanosByNodeId.keySet().retainAll(nodeIds);
   }
 
   /** Tells whether the candidate has sent messages of its own from a node. */
@@ -202,11 +209,16 @@ final class RegressionJudge {
                         it.startNanos() >= settledNanos
                             && isUnexplained(it, limitNanos, stalls, true),
                     maxFraction));
-    if (!samples.isEmpty()) {
+    wasSilent = kind == ModuleKind.RELIABLE_MULTICAST && trialBaseline == null && samples.isEmpty();
+    lastSampleNanos = samples.isEmpty() ? lastSampleNanos : nowNanos;
+    String loss = findLoss(stalls, nowNanos);
+    if (loss != null) {
+      score += WINDOW_SCORE;
+    } else if (!samples.isEmpty()) {
       score = Math.max(score + (regresses ? WINDOW_SCORE : isLateWindow ? -1 : -WINDOW_SCORE), 0);
     }
     if (score >= REGRESSION_SCORE) {
-      regression = describeRegression(baseline);
+      regression = loss != null ? loss : describeRegression(baseline);
     } else if (score == 0 && trialBaseline != null) {
       total = new Period(nowNanos);
     }
@@ -218,6 +230,25 @@ final class RegressionJudge {
     window = new Period(nowNanos);
     windowNanos = Math.min(2 * windowNanos, MAX_WINDOW_NANOS);
     windowCount++;
+  }
+
+  /**
+   * Describes the samples that the window lacks. A loss within a node needs no excuse for throttled
+   * senders, which it causes itself.
+   */
+  private @Nullable String findLoss(ProbeHistory.Stalls stalls, long nowNanos) {
+    long timeoutNanos = RunLossCounter.TIMEOUT_NANOS;
+    long offerNanos = window.startNanos() - timeoutNanos;
+    if (lackedInstance || stalls.computeAllowanceNanos(offerNanos, nowNanos, false) > timeoutNanos) {
+      return null;
+    }
+    if (window.candidate().losesRuns(MAX_LATE_FRACTION)) {
+      return "on most nodes, it never appends over 1% of the runs that it gets";
+    }
+    long silenceNanos = nowNanos - Math.max(lastSampleNanos, settledNanos);
+    return wasSilent && silenceNanos > timeoutNanos
+        ? "it has delivered no block for " + NANOSECONDS.toMillis(silenceNanos) + " ms"
+        : null;
   }
 
   /** Tells whether only the gaps between the probes may explain the last window. */
@@ -238,6 +269,8 @@ final class RegressionJudge {
   boolean isAcceptable() {
     return kind == ModuleKind.FAILURE_DETECTOR
         || (score == 0
+            && !wasSilent
+            && missingNanosByNodeId.values().stream().allMatch(it -> it <= lastLimitNanos)
             && (windowCount >= MAX_INCONCLUSIVE_WINDOWS
                 || (wasOnTime
                     && !isWidespread(

@@ -1,5 +1,6 @@
 package org.baton.core.node.execution;
 
+import org.baton.core.node.block.BlockObserver;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -41,7 +42,6 @@ import org.baton.spi.Roster;
 import org.baton.spi.service.BlockStore;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.ReliableMulticast;
-import org.baton.spi.service.Run;
 import org.baton.spi.service.Timer;
 import org.baton.spi.service.WallClock;
 import org.jspecify.annotations.Nullable;
@@ -78,10 +78,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     long rerouteStallNanos = MIN_REROUTE_NANOS;
 
     /** Set if the batch may be lost. It repeats the batch once no copy is in transit. */
-    @Nullable Consumer<Run> pendingRoute;
+    @Nullable Consumer<RunBatch> pendingRoute;
 
     /** Set if the batch must be repeated. It does so once the {@link ResendWindow} admits it. */
-    @Nullable Consumer<Run> dueRoute;
+    @Nullable Consumer<RunBatch> dueRoute;
 
     SentBatch(RunBatch batch, long sequence, long sentNanos) {
       this.batch = batch;
@@ -116,6 +116,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final ArrayDeque<SealedRun> unsentRuns = new ArrayDeque<>();
   private final ArrayDeque<SentBatch> unorderedBatches = new ArrayDeque<>();
 
+  private BlockObserver observer = BlockObserver.NONE;
   private boolean canSend;
   private boolean hasDueBatches;
 
@@ -155,6 +156,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     context.subscribe(Leaves.SERVICE, (_, leaves) -> onNewLeaves(leaves));
     context.subscribe(SlotExchange.SERVICE, new SlotEvents());
     context.provide(Outbox.SERVICE, this);
+  }
+
+  public void setObserver(BlockObserver newObserver) {
+    observer = newObserver;
   }
 
   /** One outage of the network explains one bypass. */
@@ -223,12 +228,12 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   @Override
   public void onRunsDropped(Set<MessageId> firstMessages) {
     // An earlier run may be lost too, which only a probe can show.
-    unorderedBatches.forEach(sent -> sent.pendingRoute = multicast::multicast);
+    unorderedBatches.forEach(sent -> sent.pendingRoute = this::multicastBatch);
     for (SentBatch sent : unorderedBatches) {
       if (sent.batch.getRuns().stream()
           .map(run -> new MessageId(run.getSenderId(), run.getFirstSequence()))
           .anyMatch(firstMessages::contains)) {
-        markDue(sent, multicast::multicast);
+        markDue(sent, this::multicastBatch);
       }
     }
     pollBackoff.reset();
@@ -389,7 +394,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private void resendOverdueBatches(SentBatch oldest, boolean isWriterStalled) {
     timeout.backOff();
     Peer overdueWriter = oldest.batch.getWriter();
-    Consumer<Run> route = multicast::multicast;
+    Consumer<RunBatch> route = this::multicastBatch;
     if (resendCount++ % 2 == 0) {
       oldest.batch.markOverdue();
     } else {
@@ -451,16 +456,21 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       timeout.recordSent(lastSequence);
       lastBatchNanos = clock.getNanos();
       if (interimWriter == null) {
-        multicast.multicast(batch);
+        multicastBatch(batch);
       } else {
         store.append(batch, interimWriter);
       }
     }
   }
 
+  private void multicastBatch(RunBatch batch) {
+    observer.onOffered(batch);
+    multicast.multicast(batch);
+  }
+
   /** Repeats the batches whose last writer matches, even if they are in transit. */
   private void resend(Predicate<@Nullable Peer> writerFilter) {
-    listBatches(writerFilter).forEach(sent -> markDue(sent, multicast::multicast));
+    listBatches(writerFilter).forEach(sent -> markDue(sent, this::multicastBatch));
     resendDueBatches();
   }
 
@@ -470,7 +480,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     if (batches.stream().mapToLong(sent -> sent.batch.getByteCount()).sum() <= MAX_UNPROBED_BYTES) {
       resend(writerFilter);
     } else {
-      batches.forEach(sent -> sent.pendingRoute = multicast::multicast);
+      batches.forEach(sent -> sent.pendingRoute = this::multicastBatch);
       pollBackoff.reset();
       resendLostBatches();
     }
@@ -486,7 +496,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     boolean isAnyInTransit = false;
     long pingTimeoutNanos = getPingTimeoutNanos();
     for (SentBatch sent : unorderedBatches) {
-      Consumer<Run> route = sent.pendingRoute;
+      Consumer<RunBatch> route = sent.pendingRoute;
       if (route == null
           || sent.dueRoute != null
           || sent.batch.getRuns().stream().allMatch(this::isInLog)) {
@@ -503,7 +513,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     }
   }
 
-  private void markDue(SentBatch sent, Consumer<Run> route) {
+  private void markDue(SentBatch sent, Consumer<RunBatch> route) {
     sent.dueRoute = route;
     hasDueBatches = true;
   }
@@ -525,7 +535,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     }
   }
 
-  private void resendBatch(SentBatch sent, Consumer<Run> route) {
+  private void resendBatch(SentBatch sent, Consumer<RunBatch> route) {
     timeout.restart();
     sent.pendingRoute = null;
     sent.dueRoute = null;

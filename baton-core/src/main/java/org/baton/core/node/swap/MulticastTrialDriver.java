@@ -85,14 +85,24 @@ final class MulticastTrialDriver implements TrialDriver, BlockObserver {
 
   void sendSample(RunBatch sample) {
     nextProbeNanos = clock.getNanos() + MAX_SAMPLE_GAP_NANOS;
-    multicast.multicast(sample);
+    multicastBatch(sample);
   }
 
   private void sendProbe() {
     if (clock.getNanos() >= nextProbeNanos || findShortfall() != null) {
-      multicast.multicast(RunBatch.createTrialProbe(roster.getSelf(), wallClock.getEpochMicros()));
+      multicastBatch(RunBatch.createTrialProbe(roster.getSelf(), wallClock.getEpochMicros()));
     }
     timer.schedule(PROBE_INTERVAL_NANOS);
+  }
+
+  private void multicastBatch(RunBatch batch) {
+    meter.onOffered(batch);
+    multicast.multicast(batch);
+  }
+
+  @Override
+  public void onPassedOn(RunBatch batch) {
+    meter.onPassedOn(batch);
   }
 
   @Override
