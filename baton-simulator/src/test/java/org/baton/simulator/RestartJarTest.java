@@ -1,5 +1,16 @@
 package org.baton.simulator;
 
+import org.baton.spi.service.RunRange;
+import org.baton.spi.service.Agreement;
+import org.baton.spi.Parameters;
+import org.baton.spi.Roster;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ModuleFactory;
+import org.baton.api.ModuleDescription;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.baton.core.platform.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
@@ -30,6 +41,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RestartJarTest {
   private static final int JAR_BYTES = 8 << 20;
   private static final int FREE_BYTES = 7 << 20;
+
+  private record FailingOrder(BooleanSupplier isBroken) implements ModuleFactory {
+    @Override
+    public ModuleDescription describe() {
+      return new ModuleDescription(ModuleKind.TOTAL_ORDER, "failing", 1000);
+    }
+
+    @Override
+    public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
+      Agreement.Events output = context.getNotifier(Agreement.SERVICE);
+      context.provide(
+          Agreement.SERVICE,
+          block -> {
+            if (isBroken.getAsBoolean()) {
+              throw new IllegalStateException("planted");
+            }
+            output.onAgreed(List.of(RunRange.ofBlock(block.getId())));
+          });
+      return new ProtocolModule() {};
+    }
+  }
 
   @Test
   void candidateThatCannotSpoolAJarRollsNothingBack() {
@@ -175,6 +207,56 @@ final class RestartJarTest {
             rollBack(cluster);
             assertThat(Scripts.getLeader(cluster).getStatus().modules()).doesNotContain(module);
           }
+        });
+  }
+
+  /**
+   * The deleted jar also has the detector, which keeps awaiting its start. The failing module is
+   * installed before or after the restart.
+   */
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "2, false"})
+  void automaticRollbackToADeletedJarEndsOnTheFoundingModule(int level, boolean swapsFirst) {
+    runScript(
+        RestartScripts.createSettings(3).withRelease(new Release("test", Release.FIRST_LEVEL, level)),
+        cluster -> {
+          Artifact deleted = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
+          ModuleSpec fallback = deleted.selectModule(ModuleKind.TOTAL_ORDER, "sequencer");
+          assertCompleted(Scripts.swap(cluster, fallback, deleted));
+          assertCompleted(
+              Scripts.swap(cluster, deleted.selectModule(ModuleKind.FAILURE_DETECTOR, "swim")));
+          var isBroken = new AtomicBoolean();
+          Artifact jar = cluster.getCatalog().createJar(List.of(new FailingOrder(isBroken::get)));
+          ModuleSpec failing = jar.selectModule(ModuleKind.TOTAL_ORDER, "failing");
+          if (swapsFirst) {
+            assertCompleted(Scripts.swap(cluster, failing, jar));
+          }
+          List<SimulatedMember> members = cluster.listActive();
+          cluster.runFor(Duration.ofSeconds(1));
+          losePower(cluster, members);
+          members.forEach(
+              it -> cluster.getDirectories().getFiles(it).removeFile(getFileName(fallback)));
+          RestartScripts.restartAll(cluster);
+          if (!swapsFirst) {
+            assertCompleted(Scripts.swap(cluster, failing, jar));
+          }
+          cluster.runFor(Duration.ofSeconds(4));
+
+          isBroken.set(true);
+
+          // The status shows durable modules. At level 2, the archives wait until the load fails.
+          if (level == 3) {
+            awaitCondition(
+                cluster,
+                () -> Scripts.getLeader(cluster).getStatus().modules().contains(fallback),
+                Duration.ofSeconds(1));
+          }
+          ModuleSpec founding = ModuleSpec.of(ModuleKind.TOTAL_ORDER, "sequencer");
+          awaitCondition(
+              cluster,
+              () -> Scripts.getLeader(cluster).getStatus().modules().contains(founding),
+              TIMEOUT);
+          FaultyMemberRestartTest.awaitAcceptedSend(cluster, TIMEOUT);
         });
   }
 

@@ -90,9 +90,10 @@ final class DeploymentEditor {
   }
 
   /** Prepares the modules for a new generation, which has loaded none of them. */
-  void inheritModules() {
+  void inheritModules(int level) {
     abortPendingSwap("the group restarted from disk");
-    installations.replaceAll((_, it) -> it.withPendingStart());
+    boolean marksFallbacks = level >= Installation.PENDING_FALLBACK_LEVEL;
+    installations.replaceAll((_, it) -> it.withPendingStart().withPendingFallback(marksFallbacks && !it.fallback().listArtifactHashes().isEmpty()));
   }
 
   void confirmStarts(List<Long> installationIds) {
@@ -236,15 +237,17 @@ final class DeploymentEditor {
     for (ModuleSpec module : modules) {
       Installation current = getInstallation(module.kind());
       Optional<ModuleComparison> trial = current.trial();
+      boolean fallbackAwaitsStart = current.fallbackAwaitsStart();
       if (module.equals(current.spec())) {
         install(module, current.fallback());
       } else {
         trial = comparisons.stream().filter(it -> it.kind() == module.kind()).findAny();
+        fallbackAwaitsStart = current.awaitsStart() && !current.spec().listArtifactHashes().isEmpty();
         install(module, current.spec());
         keepUnchangedInstances(current);
         replacedModules.add(current.spec());
       }
-      installations.put(module.kind(), getInstallation(module.kind()).withTrial(trial));
+      installations.put(module.kind(), getInstallation(module.kind()).withTrial(trial).withPendingFallback(fallbackAwaitsStart));
     }
     if (!replacedModules.isEmpty()) {
       rollbackModules = List.copyOf(replacedModules);
@@ -313,8 +316,10 @@ final class DeploymentEditor {
     if (swap != null) {
       swap.proposal().findConflict(build().getModules()).ifPresent(this::abortPendingSwap);
     }
-    if (failed.awaitsStart()) {
+    if (failed.awaitsStart() || failed.fallbackAwaitsStart()) {
       installations.put(fault.kind(), getInstallation(fault.kind()).withPendingStart());
+    }
+    if (failed.awaitsStart()) {
       keptJarHashes =
           Stream.concat(failed.spec().listArtifactHashes().stream(), keptJarHashes.stream())
               .distinct()

@@ -20,6 +20,7 @@ import org.baton.spi.codec.Since;
  *     back
  * @param componentIds the ids of the current instances of the components of {@code spec}
  * @param trial the comparison with which a swap has installed it. Its end starts the probation
+ * @param fallbackAwaitsStart {@code fallback} has not run in this generation, whose members may lack its jar
  */
 public record Installation(
     ModuleSpec spec,
@@ -29,7 +30,11 @@ public record Installation(
     Optional<LocalFailure> lastFailure,
     boolean awaitsStart,
     List<Long> componentIds,
-    @Since(2) Optional<ModuleComparison> trial) {
+    @Since(2) Optional<ModuleComparison> trial,
+    @Since(3) boolean fallbackAwaitsStart) {
+  /** From this feature level on, the state has {@link #fallbackAwaitsStart}. */
+  static final int PENDING_FALLBACK_LEVEL = 3;
+
   /**
    * A failure that the group remembers, because the process that saw it may end or lose its term.
    *
@@ -52,7 +57,7 @@ public record Installation(
         Optional.empty(),
         false,
         List.of(),
-        Optional.empty());
+        Optional.empty(), false);
   }
 
   Installation withInstances(long newInstanceId, List<Long> newComponentIds) {
@@ -64,7 +69,7 @@ public record Installation(
         lastFailure,
         awaitsStart,
         List.copyOf(newComponentIds),
-        trial);
+        trial, fallbackAwaitsStart);
   }
 
   Installation withFailure(LocalFailure failure) {
@@ -76,13 +81,13 @@ public record Installation(
         Optional.of(failure),
         awaitsStart,
         componentIds,
-        trial);
+        trial, fallbackAwaitsStart);
   }
 
   /** Forgets the last failure, which a start on all nodes has refuted. */
   Installation withConfirmedStart() {
     return new Installation(
-        spec, fallback, installationId, instanceId, Optional.empty(), false, componentIds, trial);
+        spec, fallback, installationId, instanceId, Optional.empty(), false, componentIds, trial, fallbackAwaitsStart);
   }
 
   Installation withPendingStart() {
@@ -94,7 +99,7 @@ public record Installation(
         lastFailure,
         true,
         componentIds,
-        Optional.empty());
+        Optional.empty(), fallbackAwaitsStart);
   }
 
   Installation withTrial(Optional<ModuleComparison> comparison) {
@@ -106,7 +111,12 @@ public record Installation(
         lastFailure,
         awaitsStart,
         componentIds,
-        comparison);
+        comparison, fallbackAwaitsStart);
+  }
+
+  Installation withPendingFallback(boolean isPending) {
+    return new Installation(
+        spec, fallback, installationId, instanceId, lastFailure, awaitsStart, componentIds, trial, isPending);
   }
 
   /** Tells whether a rollback would install different code or parameters. */

@@ -168,7 +168,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
     List<SwapRecord> swapEvents = new ArrayList<>();
     DeploymentEditor editor =
         new DeploymentEditor(last.deployment(), recoveredIndex, swapEvents::add);
-    editor.inheritModules();
+    editor.inheritModules(last.getLevel());
     return new Transition(
         new GroupState(
             last.membership(),

@@ -395,6 +395,28 @@ final class ModuleComparisonTest {
         });
   }
 
+  /** The group has one node, so each successor is the leader. */
+  @Test
+  void takeoversDoNotRestartAShadow() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(5).withHostCount(1),
+        cluster -> {
+          CompletableFuture<SwapRecord> swap = cluster.listActive().getLast().swap(createRequest(cluster, TOTAL_ORDER).withShadow(Duration.ofSeconds(8)));
+          for (int index = 0; index < 2; index++) {
+            cluster.runFor(Duration.ofSeconds(3));
+            cluster.getFaults().crash(Scripts.getLeader(cluster), false);
+          }
+
+          cluster.runFor(Duration.ofMillis(1900));
+          assertThat(swap).isNotDone();
+          cluster.runFor(Duration.ofSeconds(2));
+
+          assertThat(swap).isDone();
+          assertState(swap.resultNow(), COMPLETED);
+        });
+  }
+
   @Test
   void rollbackDoesNotWaitForAShadow() {
     Scripts.assertPasses(

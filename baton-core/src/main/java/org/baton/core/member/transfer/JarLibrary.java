@@ -1,5 +1,6 @@
 package org.baton.core.member.transfer;
 
+import java.util.EnumSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -91,6 +92,9 @@ public final class JarLibrary implements ProtocolModule {
 
   /** The jars of this member's first state, which an earlier member may have archived here. */
   private Set<String> initialHashes = Set.of();
+
+  /** The kinds of which a module has run in this generation. They wait for no missing jar. */
+  private final Set<ModuleKind> startedKinds = EnumSet.noneOf(ModuleKind.class);
 
   private Set<ModuleSpec> retainedModules = new LinkedHashSet<>();
   private @Nullable Deployment deployment;
@@ -264,10 +268,12 @@ public final class JarLibrary implements ProtocolModule {
   }
 
   private void onJarSettled(String hash, Content jar) {
-    if (jar.getFailure() != null
+    boolean isAwaited =
+        jar.getFailure() != null
         && deployment != null
         && deployment.awaitsStarts()
-        && deployment.getAcceptedJarHashes().contains(hash)) {
+        && deployment.getAcceptedJarHashes().contains(hash);
+    if (isAwaited) {
       // Its only holder may have yet to join. A failed load on all nodes would undo the swap.
       if (hasRefetched) {
         LOG.error(
@@ -276,14 +282,13 @@ public final class JarLibrary implements ProtocolModule {
             jar.getFailure());
       }
       refetchTimer.scheduleIfIdle(REFETCH_DELAY_NANOS);
-      return;
     }
     for (Code code : List.copyOf(codes.values())) {
       if (code.spec.artifactHash().equals(hash) && !code.loading) {
         String failure = jar.getFailure();
         if (failure == null) {
           startLoading(code, jar);
-        } else {
+        } else if (!isAwaited || startedKinds.contains(code.spec.kind())) {
           failLoading(code, failure);
         }
       }
@@ -402,6 +407,9 @@ public final class JarLibrary implements ProtocolModule {
         initialHashes = state.deployment().getRetainedJarHashes();
       }
       deployment = state.deployment();
+      deployment.installations().stream()
+          .filter(it -> !it.awaitsStart())
+          .forEach(it -> startedKinds.add(it.spec().kind()));
       retainedModules = deployment.getRetainedModules();
       jars.setGroup(roster, deployment.pendingSwap());
       dropUnusedCode();
