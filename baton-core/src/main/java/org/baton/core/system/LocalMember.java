@@ -28,6 +28,7 @@ public record LocalMember(
     TurnBudget turnBudget,
     BatchInterval batchInterval,
     GroupClock groupClock,
+    SwapStopwatch swapStopwatch,
     MessageTracer tracer) {
   public LocalMember(
       Peer self, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
@@ -41,6 +42,7 @@ public record LocalMember(
         new TurnBudget(platform::nanoTime),
         new BatchInterval(),
         new GroupClock(platform::nanoTime, platform::getEpochMicros),
+        new SwapStopwatch(platform::nanoTime),
         new MessageTracer(self.id(), platform::nanoTime, platform::getEpochMicros));
   }
 
@@ -55,6 +57,7 @@ public record LocalMember(
         turnBudget,
         batchInterval,
         groupClock,
+        swapStopwatch,
         tracer);
   }
 

@@ -1,5 +1,6 @@
 package org.baton.core.member.swap;
 
+import org.baton.core.system.SwapStopwatch;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
 
   private final Peer self;
   private final OwnNode node;
+  private final SwapStopwatch stopwatch;
   private final BarrierSequence barriers;
   private final Consumer<Termination> terminator;
   private final LoadedModules loaded;
@@ -74,6 +76,7 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
     this.barriers = barriers;
     this.self = local.self();
     this.node = context.require(OwnNode.SERVICE);
+    this.stopwatch = local.swapStopwatch();
     this.terminator = terminator;
     this.loaded = new LoadedModules(context, this::reconcile);
     this.requestTimer = new Timer(context, this::submitRequests);
@@ -146,6 +149,9 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
   @Override
   public void onState(GroupState newState, Roster roster) {
     PendingSwap swap = newState.deployment().pendingSwap().orElse(null);
+    if (swap != null) {
+      stopwatch.recordSwap(swap.getId(), swap.isInTrial());
+    }
     if (swap == null || swap.isInTrial()) {
       delayTimer.cancel();
     } else if (!swap.getId().equals(delayedSwapId)) {

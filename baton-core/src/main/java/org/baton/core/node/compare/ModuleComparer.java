@@ -1,5 +1,6 @@
 package org.baton.core.node.compare;
 
+import org.baton.core.system.SwapStopwatch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -77,6 +78,7 @@ public final class ModuleComparer {
 
   private final Platform platform;
   private final GroupClock groupClock;
+  private final SwapStopwatch stopwatch;
   private final Duration timerSlack;
   private final Replacement replacement;
   private final Flow flow;
@@ -93,7 +95,7 @@ public final class ModuleComparer {
   private @Nullable Roster roster;
   private @Nullable PendingSwap trial;
   private @Nullable Verdict verdict;
-  private long trialStartNanos;
+  private long shadowEndNanos;
   private long settledNanos;
   private long liveDeclaredNanos;
   private long trialDeclaredNanos;
@@ -103,6 +105,7 @@ public final class ModuleComparer {
       ModuleContext context, LocalMember local, ServiceStack stack, ModuleFrames frames) {
     this.platform = local.platform();
     this.groupClock = local.groupClock();
+    this.stopwatch = local.swapStopwatch();
     this.timerSlack = local.config().batchInterval();
     this.replacement = context.require(Replacement.SERVICE);
     this.flow = context.require(Flow.SERVICE);
@@ -183,7 +186,9 @@ public final class ModuleComparer {
     trialMeter.forgetSuspicions();
     if (trial == null) {
       trial = swap;
-      trialStartNanos = platform.nanoTime();
+      long remainingNanos = swap.proposal().shadowNanos() - stopwatch.getTrialNanos(swap.getId());
+      // A successor whose shadow has elapsed still has the whole time for a verdict.
+      shadowEndNanos = platform.nanoTime() + Math.max(remainingNanos, 0);
       trialDeclaredNanos = 0;
       for (ModuleSpec spec : swap.modules()) {
         // These set the start of the first usage.
@@ -215,7 +220,7 @@ public final class ModuleComparer {
     } else if (verdict == null && trial != null) {
       Optional<String> regression =
           swap.modules().stream().flatMap(spec -> streamRegression(spec, isWorking)).findFirst();
-      long overtimeNanos = platform.nanoTime() - trialStartNanos - swap.proposal().shadowNanos();
+      long overtimeNanos = platform.nanoTime() - shadowEndNanos;
       boolean isAcceptable =
           overtimeNanos > MAX_UNDECIDED_NANOS
               || (overtimeNanos >= 0

@@ -93,7 +93,8 @@ final class SwapVoter {
     if (!swap.getId().equals(swapId)) {
       reset();
       swapId = swap.getId();
-      deadlineNanos = clock.getNanos() + SWAP_TIMEOUT_NANOS + swap.proposal().shadowNanos();
+      long startNanos = clock.getNanos() - local.swapStopwatch().getSwapNanos(swapId);
+      deadlineNanos = startNanos + SWAP_TIMEOUT_NANOS + swap.proposal().shadowNanos();
       partialApprovalNanos = clock.getNanos() + PendingSwap.MAX_PREPARATION_DELAY_NANOS;
     }
     List<Long> voterIds = membership.findNode(self.id()).orElseThrow().voterIds();
