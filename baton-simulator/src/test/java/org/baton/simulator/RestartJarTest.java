@@ -256,7 +256,9 @@ final class RestartJarTest {
               cluster,
               () -> Scripts.getLeader(cluster).getStatus().modules().contains(founding),
               TIMEOUT);
-          FaultyMemberRestartTest.awaitAcceptedSend(cluster, TIMEOUT);
+          SimulatedMember sender = Scripts.getLeader(cluster);
+          long acceptedSequence = sender.getAcceptedSequence();
+          awaitCondition(cluster, () -> sender.getAcceptedSequence() > acceptedSequence, TIMEOUT);
         });
   }
 

@@ -1,5 +1,6 @@
 package org.baton.simulator.kit;
 
+import org.baton.simulator.cluster.SimulatedMember;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.api.ModuleKind.RELIABLE_MULTICAST;
 
@@ -60,8 +61,9 @@ final class LossyMulticastTest {
         });
   }
 
+  /** Slow consumers throttle the senders, which excuses every late sample. */
   @ParameterizedTest
-  @CsvSource({"5", "50"})
+  @CsvSource({"5", "20"})
   void moduleThatLosesRunsInItsProbationIsRolledBack(int period) {
     runUnderLoad(
         3,
@@ -69,8 +71,13 @@ final class LossyMulticastTest {
           assertThat(swap(cluster, Duration.ZERO, Duration.ZERO).state())
               .isEqualTo(State.COMPLETED);
 
+          cluster.getWorkload().start(new Workload.Settings(300, 10, 1, 8000, 0, 0));
+          for (SimulatedMember member : cluster.listActive()) {
+            cluster.getFaults().slowConsumer(member, Duration.ofMillis(2), Duration.ofSeconds(12));
+          }
+          cluster.runFor(Duration.ofSeconds(2));
           lossPeriod = period;
-          cluster.runFor(Duration.ofSeconds(8));
+          cluster.runFor(Duration.ofSeconds(10));
 
           assertThat(listStates(cluster)).containsExactly(State.COMPLETED, State.ROLLED_BACK);
         });
