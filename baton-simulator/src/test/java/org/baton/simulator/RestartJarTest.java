@@ -1,16 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.spi.service.RunRange;
-import org.baton.spi.service.Agreement;
-import org.baton.spi.Parameters;
-import org.baton.spi.Roster;
-import org.baton.spi.ProtocolModule;
-import org.baton.spi.ModuleContext;
-import org.baton.spi.ModuleFactory;
-import org.baton.api.ModuleDescription;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.baton.core.platform.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
@@ -22,16 +11,27 @@ import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.baton.api.Artifact;
+import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.core.platform.Release;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.SeededRandom;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ModuleFactory;
+import org.baton.spi.Parameters;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Agreement;
+import org.baton.spi.service.RunRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -218,7 +218,8 @@ final class RestartJarTest {
   @CsvSource({"3, false", "3, true", "2, false"})
   void automaticRollbackToADeletedJarEndsOnTheFoundingModule(int level, boolean swapsFirst) {
     runScript(
-        RestartScripts.createSettings(3).withRelease(new Release("test", Release.FIRST_LEVEL, level)),
+        RestartScripts.createSettings(3)
+            .withRelease(new Release("test", Release.FIRST_LEVEL, level)),
         cluster -> {
           Artifact deleted = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
           ModuleSpec fallback = deleted.selectModule(ModuleKind.TOTAL_ORDER, "sequencer");

@@ -17,8 +17,6 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRecord.State;
 import org.baton.api.SwapRequest;
 import org.baton.core.platform.ModuleLoader;
-import org.baton.simulator.cluster.Cluster;
-import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.core.platform.Release;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;

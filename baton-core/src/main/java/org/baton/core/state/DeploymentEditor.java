@@ -93,7 +93,11 @@ final class DeploymentEditor {
   void inheritModules(int level) {
     abortPendingSwap("the group restarted from disk");
     boolean marksFallbacks = level >= Installation.PENDING_FALLBACK_LEVEL;
-    installations.replaceAll((_, it) -> it.withPendingStart().withPendingFallback(marksFallbacks && !it.fallback().listArtifactHashes().isEmpty()));
+    installations.replaceAll(
+        (_, it) ->
+            it.withPendingStart()
+                .withPendingFallback(
+                    marksFallbacks && !it.fallback().listArtifactHashes().isEmpty()));
   }
 
   void confirmStarts(List<Long> installationIds) {
@@ -242,12 +246,15 @@ final class DeploymentEditor {
         install(module, current.fallback());
       } else {
         trial = comparisons.stream().filter(it -> it.kind() == module.kind()).findAny();
-        fallbackAwaitsStart = current.awaitsStart() && !current.spec().listArtifactHashes().isEmpty();
+        fallbackAwaitsStart =
+            current.awaitsStart() && !current.spec().listArtifactHashes().isEmpty();
         install(module, current.spec());
         keepUnchangedInstances(current);
         replacedModules.add(current.spec());
       }
-      installations.put(module.kind(), getInstallation(module.kind()).withTrial(trial).withPendingFallback(fallbackAwaitsStart));
+      installations.put(
+          module.kind(),
+          getInstallation(module.kind()).withTrial(trial).withPendingFallback(fallbackAwaitsStart));
     }
     if (!replacedModules.isEmpty()) {
       rollbackModules = List.copyOf(replacedModules);

@@ -20,7 +20,8 @@ import org.baton.spi.codec.Since;
  *     back
  * @param componentIds the ids of the current instances of the components of {@code spec}
  * @param trial the comparison with which a swap has installed it. Its end starts the probation
- * @param fallbackAwaitsStart {@code fallback} has not run in this generation, whose members may lack its jar
+ * @param fallbackAwaitsStart {@code fallback} has not run in this generation, whose members may
+ *     lack its jar
  */
 public record Installation(
     ModuleSpec spec,
@@ -57,7 +58,8 @@ public record Installation(
         Optional.empty(),
         false,
         List.of(),
-        Optional.empty(), false);
+        Optional.empty(),
+        false);
   }
 
   Installation withInstances(long newInstanceId, List<Long> newComponentIds) {
@@ -69,7 +71,8 @@ public record Installation(
         lastFailure,
         awaitsStart,
         List.copyOf(newComponentIds),
-        trial, fallbackAwaitsStart);
+        trial,
+        fallbackAwaitsStart);
   }
 
   Installation withFailure(LocalFailure failure) {
@@ -81,13 +84,22 @@ public record Installation(
         Optional.of(failure),
         awaitsStart,
         componentIds,
-        trial, fallbackAwaitsStart);
+        trial,
+        fallbackAwaitsStart);
   }
 
   /** Forgets the last failure, which a start on all nodes has refuted. */
   Installation withConfirmedStart() {
     return new Installation(
-        spec, fallback, installationId, instanceId, Optional.empty(), false, componentIds, trial, fallbackAwaitsStart);
+        spec,
+        fallback,
+        installationId,
+        instanceId,
+        Optional.empty(),
+        false,
+        componentIds,
+        trial,
+        fallbackAwaitsStart);
   }
 
   Installation withPendingStart() {
@@ -99,7 +111,8 @@ public record Installation(
         lastFailure,
         true,
         componentIds,
-        Optional.empty(), fallbackAwaitsStart);
+        Optional.empty(),
+        fallbackAwaitsStart);
   }
 
   Installation withTrial(Optional<ModuleComparison> comparison) {
@@ -111,12 +124,21 @@ public record Installation(
         lastFailure,
         awaitsStart,
         componentIds,
-        comparison, fallbackAwaitsStart);
+        comparison,
+        fallbackAwaitsStart);
   }
 
   Installation withPendingFallback(boolean isPending) {
     return new Installation(
-        spec, fallback, installationId, instanceId, lastFailure, awaitsStart, componentIds, trial, isPending);
+        spec,
+        fallback,
+        installationId,
+        instanceId,
+        lastFailure,
+        awaitsStart,
+        componentIds,
+        trial,
+        isPending);
   }
 
   /** Tells whether a rollback would install different code or parameters. */

@@ -1,6 +1,5 @@
 package org.baton.simulator.kit;
 
-import org.baton.simulator.cluster.SimulatedMember;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.api.ModuleKind.RELIABLE_MULTICAST;
 
@@ -13,11 +12,12 @@ import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRecord.State;
 import org.baton.api.SwapRequest;
+import org.baton.core.platform.Release;
 import org.baton.simulator.Scripts;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
-import org.baton.core.platform.Release;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

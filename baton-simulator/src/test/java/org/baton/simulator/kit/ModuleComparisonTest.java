@@ -402,7 +402,11 @@ final class ModuleComparisonTest {
         1,
         ClusterSettings.of(5).withHostCount(1),
         cluster -> {
-          CompletableFuture<SwapRecord> swap = cluster.listActive().getLast().swap(createRequest(cluster, TOTAL_ORDER).withShadow(Duration.ofSeconds(8)));
+          CompletableFuture<SwapRecord> swap =
+              cluster
+                  .listActive()
+                  .getLast()
+                  .swap(createRequest(cluster, TOTAL_ORDER).withShadow(Duration.ofSeconds(8)));
           for (int index = 0; index < 2; index++) {
             cluster.runFor(Duration.ofSeconds(3));
             cluster.getFaults().crash(Scripts.getLeader(cluster), false);

@@ -1,6 +1,5 @@
 package org.baton.core.member.swap;
 
-import org.baton.core.system.SwapStopwatch;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -32,6 +31,7 @@ import org.baton.core.state.PendingSwap;
 import org.baton.core.state.SoleVoters;
 import org.baton.core.state.SwapProposal;
 import org.baton.core.system.LocalMember;
+import org.baton.core.system.SwapStopwatch;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;

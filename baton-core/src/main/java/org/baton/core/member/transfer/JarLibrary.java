@@ -1,6 +1,5 @@
 package org.baton.core.member.transfer;
 
-import java.util.EnumSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -270,9 +270,9 @@ public final class JarLibrary implements ProtocolModule {
   private void onJarSettled(String hash, Content jar) {
     boolean isAwaited =
         jar.getFailure() != null
-        && deployment != null
-        && deployment.awaitsStarts()
-        && deployment.getAcceptedJarHashes().contains(hash);
+            && deployment != null
+            && deployment.awaitsStarts()
+            && deployment.getAcceptedJarHashes().contains(hash);
     if (isAwaited) {
       // Its only holder may have yet to join. A failed load on all nodes would undo the swap.
       if (hasRefetched) {

@@ -1,9 +1,9 @@
 package org.baton.core.node.compare;
 
-import org.baton.spi.codec.Since;
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import org.baton.api.ModuleKind;
+import org.baton.spi.codec.Since;
 
 /**
  * The leader's questions to the nodes. They travel on the connections of the blocks, so their round

@@ -1,15 +1,15 @@
 package org.baton.core.node.compare;
 
-import org.baton.core.node.compare.ComparisonMessage.RunLosses;
-import java.util.List;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.baton.api.ModuleComparison;
 import org.baton.api.Peer;
+import org.baton.core.node.compare.ComparisonMessage.RunLosses;
 import org.baton.core.node.compare.ComparisonMessage.Usage;
 
 /** Adds up the delays and the usage of one module, in bounded memory. */

@@ -1,6 +1,5 @@
 package org.baton.core.node.compare;
 
-import org.baton.core.system.SwapStopwatch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -45,6 +44,7 @@ import org.baton.core.system.BulkChannel;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.ModuleFrames;
+import org.baton.core.system.SwapStopwatch;
 import org.baton.core.timing.GroupClock;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;

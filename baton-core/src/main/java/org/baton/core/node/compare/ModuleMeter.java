@@ -1,7 +1,5 @@
 package org.baton.core.node.compare;
 
-import org.baton.core.node.compare.ComparisonMessage.RunLosses;
-import java.util.Optional;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +8,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.baton.api.ModuleKind;
@@ -18,6 +17,7 @@ import org.baton.core.block.Block;
 import org.baton.core.block.RunBatch;
 import org.baton.core.node.block.BlockObserver;
 import org.baton.core.node.compare.ComparisonMessage.Arrival;
+import org.baton.core.node.compare.ComparisonMessage.RunLosses;
 import org.baton.core.node.compare.ComparisonMessage.Usage;
 import org.baton.core.platform.Platform;
 import org.baton.core.stack.ServiceStack;

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A sample is <b>late</b> if it exceeds that module's p99 by the declared latency and 25 ms. A
  * window of time <b>regresses</b> if over 1% of the samples are late beyond what the {@link
  * ProbeHistory} explains, in most lanes and on most nodes. Three such windows, less the others
- * between them, are a regression. A multicast module's window also regresses if its samples are missing. See journal/decisions/module-comparison.md.
+ * between them, are a regression. A multicast module's window also regresses if its samples are
+ * missing. See journal/decisions/module-comparison.md.
  */
 final class RegressionJudge {
   private static final long MAX_ADDED_NANOS = MILLISECONDS.toNanos(25);
@@ -239,7 +240,8 @@ final class RegressionJudge {
   private @Nullable String findLoss(ProbeHistory.Stalls stalls, long nowNanos) {
     long timeoutNanos = RunLossCounter.TIMEOUT_NANOS;
     long offerNanos = window.startNanos() - timeoutNanos;
-    if (lackedInstance || stalls.computeAllowanceNanos(offerNanos, nowNanos, false) > timeoutNanos) {
+    if (lackedInstance
+        || stalls.computeAllowanceNanos(offerNanos, nowNanos, false) > timeoutNanos) {
       return null;
     }
     if (window.candidate().losesRuns(MAX_LATE_FRACTION)) {

@@ -1,6 +1,5 @@
 package org.baton.core.node.execution;
 
-import org.baton.core.node.block.BlockObserver;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -17,6 +16,7 @@ import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
+import org.baton.core.node.block.BlockObserver;
 import org.baton.core.platform.Platform;
 import org.baton.core.service.Flow;
 import org.baton.core.service.Group;
