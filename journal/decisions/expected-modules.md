@@ -12,6 +12,7 @@ A request names all modules of a kind, so a command for one component copies the
 | The request names the specs, and the log carries their digests (chosen) | 8 bytes for each kind, so the limit of 12 KiB for a proposal hardly changes |
 
 The expectation is not signed. It only restricts when a signed change may run, and a third layout of the signature would have made the requests invalid on 0.4.0's members.
+So a member that holds a signed request can submit it without its expectation, as it can already delay it. `SignedDataTest` names this one exception.
 
 At level 2 the codec removes the digests from the log. The contacted member therefore takes a number from `BarrierSequence`, which needs no callback of the application, and compares once that is confirmed.
 At level 3 it does not compare, because a lagging member would reject a request that was built from a newer status.

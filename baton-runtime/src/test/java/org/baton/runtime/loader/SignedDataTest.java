@@ -69,9 +69,22 @@ class SignedDataTest {
         .doesNotHaveDuplicates();
   }
 
-  /** The modules' hashes stand for the artifacts. */
+  /** Each voter verifies the request from the log, which lacks them below level 3. */
   @Test
-  void requestHasNoUnsignedField() {
+  void expectedModulesAreNotSigned() {
+    var request = new SwapRequest("i", SwapRequest.Mode.SWAP, MODULES, List.of(), "");
+    SwapRequest conditional = request.withExpectedModules(MODULES);
+
+    assertThat(Authorization.encodeSignedData(conditional, "g", 1000, new byte[0]))
+        .isEqualTo(Authorization.encodeSignedData(request, "g", 1000, new byte[0]));
+  }
+
+  /**
+   * The modules' hashes stand for the artifacts. The expected modules can only prevent the signed
+   * change.
+   */
+  @Test
+  void requestHasNoOtherUnsignedField() {
     assertThat(List.of(SwapRequest.class, ModuleSpec.class, ModuleSpec.Component.class))
         .flatMap(type -> List.of(type.getRecordComponents()))
         .map(RecordComponent::getName)
@@ -84,6 +97,7 @@ class SignedDataTest {
             "authorization",
             "shadow",
             "declaredLatency",
+            "expectedModules",
             "kind",
             "name",
             "parameters",
