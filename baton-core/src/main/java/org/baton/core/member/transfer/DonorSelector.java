@@ -26,6 +26,10 @@ final class DonorSelector {
 
   private final Randomness randomness;
   private final Set<Peer> failedDonors = new HashSet<>();
+
+  /** The part of {@link #failedDonors} that may only have lacked the state, until it votes. */
+  private final Set<Peer> failedLearners = new HashSet<>();
+
   private final Set<Peer> busyDonors = new HashSet<>();
 
   /** The members that a donor has served, which can be donors before they vote. */
@@ -43,8 +47,11 @@ final class DonorSelector {
     earlierLearners = membership.learners().stream().takeWhile(it -> !it.equals(self)).toList();
   }
 
-  void markFailed(Peer donor) {
+  void markFailed(Peer donor, boolean isLearner) {
     failedDonors.add(donor);
+    if (isLearner) {
+      failedLearners.add(donor);
+    }
   }
 
   /** Returns whether the joiner may ask another donor in this round. */
@@ -67,6 +74,9 @@ final class DonorSelector {
    * the work of a coordinator. If that host has none, only its first learner asks another host.
    */
   Peer selectDonor(Roster roster, Membership membership) {
+    List<Peer> promoted = failedLearners.stream().filter(it -> roster.isVoter(it.id())).toList();
+    promoted.forEach(failedLearners::remove);
+    promoted.forEach(failedDonors::remove);
     if (failedDonors.containsAll(roster.getVoters())) {
       failedDonors.clear();
     }

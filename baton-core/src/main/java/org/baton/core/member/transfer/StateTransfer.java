@@ -201,8 +201,9 @@ public final class StateTransfer implements ProtocolModule {
 
   private void replaceDonor(Download.Failure failure, String reason) {
     Peer failedDonor = endAttempt(reason);
-    selector.markFailed(failedDonor);
-    if (requireNonNull(membership).learners().contains(failedDonor)) {
+    boolean isLearner = requireNonNull(membership).learners().contains(failedDonor);
+    selector.markFailed(failedDonor, isLearner);
+    if (isLearner) {
       // A learner need not have the state, so its failure is no snapshot error.
       LOG.debug("no snapshot from {}", reason);
       attemptTimer.schedule(0);

@@ -209,6 +209,27 @@ class StateTransferTest {
   }
 
   @Test
+  void learnerWhoseRestoreWasSlowIsADonorOnceItVotes() {
+    TestMember donor = createDonor(100);
+    List<TestMember> joiners = startJoiners(donor, "a", "a", "a");
+    TestMember first = joiners.getFirst();
+    first.restoreHangs = true;
+    joiners.get(1).restoreHangs = true;
+    network.runFor(Duration.ofSeconds(12));
+
+    first.state = donor.state;
+    TestMember last = joiners.getLast();
+    last.member.notifyState(
+        FakeNetwork.createState(
+            List.of(donor.member.self, first.member.self),
+            List.of(joiners.get(1).member.self, last.member.self),
+            GroupState.found(donor.member.self, FakeMember.CONFIG.modules()).deployment()));
+
+    assertRestoresFrom(last, first);
+    assertThat(countSentSnapshots(first)).isEqualTo(1);
+  }
+
+  @Test
   void slowReceiversDoNotOccupyADonor() {
     network.bulkBytesPerSecond = 200_000;
     TestMember donor = createDonor(30 * Spool.CHUNK_BYTES);
