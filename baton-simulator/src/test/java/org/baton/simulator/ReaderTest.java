@@ -135,6 +135,39 @@ class ReaderTest {
   }
 
   @Test
+  void liveSubscriberOfACutOffArchiveStartsAfterEveryDeliveredMessage() {
+    runScript(
+        WITH_HISTORY,
+        cluster -> {
+          List<SimulatedMember> archives = listArchiving(cluster);
+          SimulatedMember archive =
+              listOthers(cluster, List.of(Scripts.getLeader(cluster))).stream()
+                  .filter(archives::contains)
+                  .findFirst()
+                  .orElseThrow();
+          cluster.getFaults().partition(List.of(archive), false, Duration.ofMillis(900));
+          cluster.runFor(Duration.ofMillis(600));
+          assertThat(archive.getApplication().getLastIndex())
+              .isLessThan(Scripts.getLeader(cluster).getApplication().getLastIndex());
+
+          cluster.await(cluster.getReaders().checkLiveStart(List.of(archive), TIMEOUT));
+        });
+  }
+
+  @Test
+  void liveSubscriberStartsAtAnArchiveWhoseCallbackBlocks() {
+    runScript(
+        ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(1, 1 << 20)),
+        cluster -> {
+          List<SimulatedMember> archives = listArchiving(cluster);
+          cluster.getFaults().blockConsumer(archives.getFirst(), PERIOD);
+          cluster.runFor(Duration.ofMillis(500));
+
+          cluster.await(cluster.getReaders().checkLiveStart(archives, Duration.ofSeconds(1)));
+        });
+  }
+
+  @Test
   void groupAtLevel1RefusesSubscribers() {
     runScript(
         WITH_HISTORY.withRelease(new Release("old", 1, 1)),

@@ -166,6 +166,10 @@ public final class SubscriberServer {
     private boolean isWaiting;
     private boolean isHeartbeatScheduled;
     private long fetchNanos;
+
+    /** The barrier that the current request waits for, or 0. */
+    private long barrierSequence;
+
     private long lingerEndNanos = scheduler.nanoTime();
 
     @Override
@@ -189,6 +193,7 @@ public final class SubscriberServer {
         return;
       }
       isAnswered = false;
+      barrierSequence = 0;
       fetchNanos = scheduler.nanoTime();
       if (lingerEndNanos - fetchNanos > 0) {
         scheduler.schedule(lingerEndNanos - fetchNanos, this::serveFetch);
@@ -271,22 +276,32 @@ public final class SubscriberServer {
         }
       } else if (!isArchiving || !head.isCurrent()) {
         sendUnavailable(isArchiving ? "nothing becomes durable there" : "it does not archive");
+      } else if (cursor.kind() == HistoryCursor.Kind.LIVE && !hasPassedBarrier(head)) {
+        awaitEntries(head, scheduler.nanoTime());
       } else if (range.cursor().equals(cursor)
           && scheduler.nanoTime() - fetchNanos < HEARTBEAT_NANOS) {
-        awaitEntries(head);
+        awaitEntries(head, fetchNanos);
       } else {
         sendReply(reply, List.of());
       }
     }
 
-    private void awaitEntries(HistoryFeed.Head head) {
+    /** This member's end may lag behind the group's. The first call requests the barrier. */
+    private boolean hasPassedBarrier(HistoryFeed.Head head) {
+      if (barrierSequence == 0) {
+        barrierSequence = feed.requestBarrier();
+      }
+      return head.barrierSequence() >= barrierSequence;
+    }
+
+    /** Serves the request again after {@code head}, or a heartbeat after {@code startNanos}. */
+    private void awaitEntries(HistoryFeed.Head head, long startNanos) {
       isWaiting = true;
-      feed.setEndListener(
-          head.end(), () -> scheduler.schedule(0, SubscriberServer.this::wakeSessions));
+      feed.setEndListener(head, () -> scheduler.schedule(0, SubscriberServer.this::wakeSessions));
       if (!isHeartbeatScheduled) {
         isHeartbeatScheduled = true;
         scheduler.schedule(
-            fetchNanos + HEARTBEAT_NANOS - scheduler.nanoTime(),
+            startNanos + HEARTBEAT_NANOS - scheduler.nanoTime(),
             () -> {
               isHeartbeatScheduled = false;
               if (isWaiting) {

@@ -69,7 +69,7 @@ final class StackDriver implements Network.Receiver {
             deliveryQueue,
             status,
             memoryHistory,
-            new HistoryFeed(local));
+            new HistoryFeed(local, status.getBarrierSequence()));
     var port =
         new MemberPort(this::createReport, sendQueue, deliveryQueue, () -> getModules().library());
     this.filter = new GroupFilter(local);

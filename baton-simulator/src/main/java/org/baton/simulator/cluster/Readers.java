@@ -4,14 +4,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.baton.api.Application;
 import org.baton.api.Message;
+import org.baton.api.SubscriberConfig;
+import org.baton.api.Subscription;
 import org.baton.api.SubscriptionException;
+import org.baton.api.SubscriptionStart;
 import org.baton.checker.history.History;
 import org.baton.checker.history.HistoryRecorder;
 import org.baton.core.platform.Release;
 import org.baton.simulator.cluster.SimulatedReader.SavedState;
 import org.baton.simulator.platform.SeededRandom;
+import org.baton.subscriber.SubscriberClient;
 
 /**
  * The subscribers and local checkpoints of a run. Both start from states that applications have
@@ -59,6 +66,60 @@ public final class Readers {
     return startSubscriber(states.getLast());
   }
 
+  /** Starts a subscriber whose callbacks no check sees. The caller closes it. */
+  public Subscription subscribe(List<SimulatedMember> seeds, SubscriptionStart start) {
+    return subscribe(
+        seeds.stream().map(it -> it.getSelf().address()).toList(), start, _ -> {}, () -> 0);
+  }
+
+  /** No request leaves before the time {@code resumeNanos}. */
+  Subscription subscribe(
+      List<String> seeds,
+      SubscriptionStart start,
+      Application application,
+      LongSupplier resumeNanos) {
+    return SubscriberClient.start(
+        new SubscriberConfig("simulation", "subscriber", seeds, Optional.empty()),
+        start,
+        application,
+        new SubscriberClient.Environment(
+            network.createScheduler(Runnable::run),
+            network.createConnector(resumeNanos),
+            Runnable::run,
+            SubscriberNetwork.ALLOCATOR,
+            random.split().getGenerator()));
+  }
+
+  /**
+   * Starts a live subscriber, and reports a violation if it starts before a message that a member
+   * has delivered by now. It ends at its start, or after {@code timeout}.
+   */
+  public CompletableFuture<Void> checkLiveStart(List<SimulatedMember> seeds, Duration timeout) {
+    long deliveredIndex = findLastIndex();
+    Subscription subscription = subscribe(seeds, SubscriptionStart.live());
+    cluster.schedule(timeout.toNanos(), subscription::close);
+    return subscription
+        .whenStarted()
+        .thenRun(
+            () -> {
+              long startIndex = subscription.getStatus().consumedIndex();
+              subscription.close();
+              if (startIndex < deliveredIndex && !mayAbandonHistory) {
+                cluster.reportViolation(
+                    CHECK,
+                    "live() started after index %d, although index %d was delivered before"
+                        .formatted(startIndex, deliveredIndex));
+              }
+            });
+  }
+
+  private long findLastIndex() {
+    return cluster.listActive().stream()
+        .mapToLong(it -> it.getApplication().getLastIndex())
+        .max()
+        .orElse(0);
+  }
+
   /** Gives the last saved state to each member that starts from now on. */
   public void offerLastState() {
     nextCheckpoint = Optional.of(states.getLast());
@@ -85,6 +146,8 @@ public final class Readers {
       random.choose(running).getSubscription().close();
     } else if (random.nextBoolean(0.3)) {
       random.choose(running).stopFor(Duration.ofNanos(random.nextNanos(100, 10_000)));
+    } else {
+      var _ = checkLiveStart(cluster.getMembers(), Duration.ofSeconds(5));
     }
     cluster.schedule(random.nextNanos(200, 2000), this::disturbSubscribers);
   }
@@ -119,14 +182,6 @@ public final class Readers {
     return readers.getLast();
   }
 
-  SubscriberNetwork getNetwork() {
-    return network;
-  }
-
-  SeededRandom getRandom() {
-    return random;
-  }
-
   /** The group may lose delivered messages. */
   void allowAbandonedHistory() {
     mayAbandonHistory = true;
@@ -154,11 +209,7 @@ public final class Readers {
   /** In a group that has drained, each subscriber must reach its end, or fail with a cause. */
   void demandProgress() {
     isRandom = false;
-    long lastIndex =
-        cluster.listActive().stream()
-            .mapToLong(it -> it.getApplication().getLastIndex())
-            .max()
-            .orElse(0);
+    long lastIndex = findLastIndex();
     Supplier<Optional<SimulatedSubscriber>> laggard =
         () ->
             listRunning().stream()

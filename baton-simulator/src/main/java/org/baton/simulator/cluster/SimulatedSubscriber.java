@@ -3,7 +3,6 @@ package org.baton.simulator.cluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import org.baton.api.SubscriberConfig;
 import org.baton.api.Subscription;
 import org.baton.api.SubscriptionException;
 import org.baton.api.SubscriptionStart;
@@ -19,20 +18,14 @@ public final class SimulatedSubscriber {
   SimulatedSubscriber(Cluster cluster, SimulatedReader.SavedState start) {
     this.cluster = cluster;
     Readers readers = cluster.getReaders();
-    SubscriberNetwork network = readers.getNetwork();
     reader = readers.addReader(start);
     List<String> seeds = cluster.getMembers().stream().map(it -> it.getSelf().address()).toList();
     subscription =
-        SubscriberClient.start(
-            new SubscriberConfig("simulation", "subscriber", seeds, Optional.empty()),
+        readers.subscribe(
+            seeds,
             SubscriptionStart.after(start.position()),
             cluster.getUnnamedSequences().wrapApplication(reader.getCallbacks()),
-            new SubscriberClient.Environment(
-                network.createScheduler(Runnable::run),
-                network.createConnector(() -> resumeNanos),
-                Runnable::run,
-                SubscriberNetwork.ALLOCATOR,
-                readers.getRandom().split().getGenerator()));
+            () -> resumeNanos);
   }
 
   public long getLastIndex() {

@@ -107,6 +107,12 @@ public final class DurableOutput implements DurabilityGate.Output {
     return barriers;
   }
 
+  /** See {@link ReadBarriers#confirmUpTo}. */
+  void confirmBarrier(long sequence, long slotIndex) {
+    barriers.confirmUpTo(sequence, slotIndex);
+    historyFeed.confirmBarrier(sequence, slotIndex);
+  }
+
   void applyState(GroupState state) {
     sendQueue.getNames().setLevel(state.getLevel());
     sendQueue.setLacksSecondCopy(state.lacksSecondCopy());
@@ -133,7 +139,8 @@ public final class DurableOutput implements DurabilityGate.Output {
     slots.clear();
     skippedSlot = position.slotIndex();
     skippedArchivedSlot = archivedSlot;
-    historyFeed.skipTo(new ArchivePosition(archivedSlot, position.lastIndex()));
+    historyFeed.skipTo(
+        new ArchivePosition(archivedSlot, position.lastIndex()), position.slotIndex());
     taps.forEach(tap -> tap.skipMessages(status.getOrderedIndex(), position.lastIndex()));
     status.setOrderedIndex(position.lastIndex());
   }

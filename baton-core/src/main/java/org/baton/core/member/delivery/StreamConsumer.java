@@ -113,7 +113,7 @@ public final class StreamConsumer {
       case StreamRecord.MarkerRequested(long revision) -> revisionToMark = revision;
       case StreamRecord.BarrierExecuted(var barrier, long slotIndex) -> {
         if (barrier.memberId() == self.id() && departure == null) {
-          output.getBarriers().confirmUpTo(barrier.sequence(), slotIndex - 1);
+          output.confirmBarrier(barrier.sequence(), slotIndex - 1);
         }
       }
     }

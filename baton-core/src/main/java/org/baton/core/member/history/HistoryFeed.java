@@ -5,10 +5,13 @@ import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
+import org.baton.core.member.send.BarrierSequence;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Lineage;
@@ -37,21 +40,34 @@ public final class HistoryFeed {
    * @param state the last one that no crash can undo
    * @param end the last durable slot that is archived
    * @param isCurrent slots keep becoming durable, as they do in an idle group too
+   * @param barrierSequence {@code end} includes every slot that any member had delivered before a
+   *     call of {@link #requestBarrier} that returned this number or a lower one
    */
-  public record Head(GroupState state, ArchivePosition end, boolean isCurrent) {}
+  public record Head(
+      GroupState state, ArchivePosition end, boolean isCurrent, long barrierSequence) {}
+
+  /** An ordered barrier. No slot after {@code slotIndex} was decided before its request. */
+  private record Barrier(long sequence, long slotIndex) {}
 
   private final LocalMember local;
+  private final BarrierSequence barrierSequences;
+  private final Deque<Barrier> pendingBarriers = new ArrayDeque<>();
   private final KeptEntries recentEntries = new KeptEntries();
   private volatile @Nullable HistoryStore diskStore;
   private @Nullable GroupState state;
   private @Nullable ArchivePosition end;
   private @Nullable Runnable endListener;
+  private long durableSlotIndex;
+  private long requestedBarrierSequence;
+  private long orderedBarrierSequence;
+  private long durableBarrierSequence;
   private long durableNanos;
   private long keepEndNanos;
   private boolean closed;
 
-  public HistoryFeed(LocalMember local) {
+  public HistoryFeed(LocalMember local, BarrierSequence barrierSequences) {
     this.local = local;
+    this.barrierSequences = barrierSequences;
     keepEndNanos = local.platform().nanoTime();
   }
 
@@ -78,13 +94,47 @@ public final class HistoryFeed {
       recentEntries.removeEntries(entry.slot().getSlotIndex() - MAX_RECENT_SLOT_COUNT);
     }
     if (entry.slot().isArchived()) {
-      skipTo(entry.getPosition());
+      end = entry.getPosition();
+      runEndListener();
+    }
+    durableSlotIndex = entry.slot().getSlotIndex();
+    completeBarriers();
+  }
+
+  /**
+   * The slots up to {@code slotIndex} are durable. The last archived one is at {@code position}.
+   */
+  public synchronized void skipTo(ArchivePosition position, long slotIndex) {
+    end = position;
+    durableSlotIndex = slotIndex;
+    runEndListener();
+    completeBarriers();
+  }
+
+  /** Returns the {@link Head#barrierSequence} to wait for. Only a majority can order a barrier. */
+  public synchronized long requestBarrier() {
+    requestedBarrierSequence = barrierSequences.requestBarrier();
+    return requestedBarrierSequence;
+  }
+
+  /** No slot after {@code slotIndex} was decided before a request that has {@code sequence}. */
+  public synchronized void confirmBarrier(long sequence, long slotIndex) {
+    if (orderedBarrierSequence < Math.min(sequence, requestedBarrierSequence)) {
+      orderedBarrierSequence = sequence;
+      pendingBarriers.add(new Barrier(sequence, slotIndex));
+      completeBarriers();
     }
   }
 
-  /** The slots up to the archived one at {@code position} are durable. */
-  public synchronized void skipTo(ArchivePosition position) {
-    end = position;
+  private void completeBarriers() {
+    while (!pendingBarriers.isEmpty()
+        && pendingBarriers.element().slotIndex() <= durableSlotIndex) {
+      durableBarrierSequence = pendingBarriers.remove().sequence();
+      runEndListener();
+    }
+  }
+
+  private void runEndListener() {
     Runnable listener = endListener;
     endListener = null;
     if (listener != null) {
@@ -97,14 +147,18 @@ public final class HistoryFeed {
     boolean isCurrent = local.platform().nanoTime() - durableNanos < TIMING.toleratedPauseNanos();
     return state == null || end == null || closed
         ? Optional.empty()
-        : Optional.of(new Head(state, end, isCurrent));
+        : Optional.of(new Head(state, end, isCurrent, durableBarrierSequence));
   }
 
-  /** Runs {@code listener} once the end is after {@code known}. It must not block. */
-  public synchronized void setEndListener(ArchivePosition known, Runnable listener) {
+  /**
+   * Runs {@code listener} once the end or the barrier is after that of {@code known}. It must not
+   * block.
+   */
+  public synchronized void setEndListener(Head known, Runnable listener) {
     endListener = listener;
-    if (end != null && end.isAfter(known)) {
-      skipTo(end);
+    if ((end != null && end.isAfter(known.end()))
+        || durableBarrierSequence > known.barrierSequence()) {
+      runEndListener();
     }
   }
 

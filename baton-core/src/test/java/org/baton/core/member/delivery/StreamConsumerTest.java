@@ -16,6 +16,7 @@ import org.baton.api.View;
 import org.baton.core.member.history.CatchUpPort;
 import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.history.MemoryHistory;
+import org.baton.core.member.send.BarrierSequence;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.transfer.SnapshotDelay;
 import org.baton.core.platform.Platform;
@@ -168,7 +169,7 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
                 queue,
                 new StatusPublisher(),
                 new MemoryHistory(local, () -> false),
-                new HistoryFeed(local)),
+                new HistoryFeed(local, new BarrierSequence())),
             _ -> {},
             terminator,
             _ -> {});
