@@ -58,6 +58,27 @@ final class NodeLivenessTest {
         });
   }
 
+  /** The leader's last status of that node omits the follower, but other nodes reach it. */
+  @Test
+  void pausedFollowerStaysIfOnlyTheLeaderLosesItsNode() {
+    runScript(
+        ClusterSettings.of(20).withHostCount(5),
+        (cluster, node) -> {
+          cluster.forbidEvictions();
+          Scripts.setRoundTrip(cluster, Duration.ofMillis(200));
+          cluster.runFor(REMOVAL_TIMEOUT);
+          cluster.getFaults().pause(node.getLast(), Duration.ofSeconds(1));
+          cluster.runFor(Duration.ofMillis(950));
+
+          cluster
+              .getFaults()
+              .breakLink(Scripts.getLeader(cluster), node.getFirst(), false, REMOVAL_TIMEOUT);
+          cluster.runFor(REMOVAL_TIMEOUT.multipliedBy(2));
+
+          assertThat(cluster.getIncarnations()).hasSize(20).allMatch(SimulatedMember::isActive);
+        });
+  }
+
   @Test
   void silentNodeLosesAllItsMembersInOneView() {
     runScript(
@@ -106,11 +127,16 @@ final class NodeLivenessTest {
         });
   }
 
-  /** {@code script} gets the members of a standby's node, with its delegate first. */
   private static void runScript(BiConsumer<Cluster, List<SimulatedMember>> script) {
+    runScript(SETTINGS, script);
+  }
+
+  /** {@code script} gets the members of a standby's node, with its delegate first. */
+  private static void runScript(
+      ClusterSettings settings, BiConsumer<Cluster, List<SimulatedMember>> script) {
     Scripts.assertPasses(
         1,
-        SETTINGS,
+        settings,
         cluster -> {
           SimulatedMember delegate = cluster.listCoordinators().get(1);
           List<SimulatedMember> node = new ArrayList<>(List.of(delegate));

@@ -1,6 +1,7 @@
 package org.baton.core.service;
 
 import java.util.List;
+import java.util.Map;
 import org.baton.api.Peer;
 import org.baton.core.state.Removal;
 import org.baton.core.timing.TimingConfig;
@@ -103,6 +104,12 @@ public interface PeerLiveness {
 
   /** Returns the members of this node that have exited, or are silent for too long. */
   List<Removal> listFailedFollowers();
+
+  /**
+   * Returns the silences of this node's members that are not running, by id. A time in which this
+   * node was paused, or without a majority, does not count.
+   */
+  Map<Long, Long> collectFollowerSilences();
 
   /** The notifications. */
   interface Events {

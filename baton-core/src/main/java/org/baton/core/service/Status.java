@@ -5,6 +5,7 @@ import java.util.Map;
 import org.baton.core.latency.RecentLatency;
 import org.baton.core.latency.Stage;
 import org.baton.core.state.Removal;
+import org.baton.spi.codec.Since;
 import org.baton.spi.service.Round;
 
 /**
@@ -24,6 +25,7 @@ import org.baton.spi.service.Round;
  * @param members the last reports of its running members
  * @param failedMembers its members that must be evicted
  * @param latencies those of its slowest member
+ * @param followerSilenceNanos see {@link PeerLiveness#collectFollowerSilences}
  */
 public record Status(
     long stableSlot,
@@ -45,7 +47,8 @@ public record Status(
     List<Long> reachedIds,
     List<MemberReport> members,
     List<Removal> failedMembers,
-    Map<Stage, RecentLatency> latencies) {
+    Map<Stage, RecentLatency> latencies,
+    @Since(3) Map<Long, Long> followerSilenceNanos) {
   /**
    * Returns how much the node can hold beyond the pace. The rest of its log is for slower members.
    */

@@ -163,7 +163,8 @@ final class StatusReporter {
             .toList(),
         members.listReports().stream().filter(this::isCurrent).toList(),
         liveness.listFailedFollowers(),
-        latencies.getSlowest(clock.getNanos()));
+        latencies.getSlowest(clock.getNanos()),
+        liveness.collectFollowerSilences());
   }
 
   private Map<Long, Long> collectSilences() {

@@ -72,6 +72,20 @@ final class FollowerMonitor {
     return removals;
   }
 
+  /** See {@code PeerLiveness.collectFollowerSilences}. */
+  Map<Long, Long> collectSilences() {
+    Map<Long, Long> silences = new LinkedHashMap<>();
+    silentRenewalCounts.forEach(
+        (memberId, renewalCount) -> {
+          long observedNanos =
+              TIMING.getGracePeriodNanos() + renewalCount * TIMING.getHeartbeatIntervalNanos();
+          if (members.listMemberIds().contains(memberId) && !isRunning(memberId)) {
+            silences.put(memberId, Math.min(members.getSilenceNanos(memberId), observedNanos));
+          }
+        });
+    return silences;
+  }
+
   /** After a pause of the whole host, the delegate may be the first to resume. */
   private boolean hadTimeToRun(long memberId) {
     return silentRenewalCounts.getOrDefault(memberId, 0) * TIMING.getHeartbeatIntervalNanos()

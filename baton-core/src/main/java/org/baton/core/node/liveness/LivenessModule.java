@@ -272,6 +272,11 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   }
 
   @Override
+  public Map<Long, Long> collectFollowerSilences() {
+    return followers.collectSilences();
+  }
+
+  @Override
   public List<Removal> listFailedFollowers() {
     var timing = new EvictionTiming(getMinRoundTripNanos());
     List<Removal> removals =

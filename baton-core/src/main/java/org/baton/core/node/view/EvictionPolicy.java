@@ -12,13 +12,11 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.service.Flow;
-import org.baton.core.service.ObservedMember;
 import org.baton.core.service.PeerLiveness;
 import org.baton.core.service.Status;
 import org.baton.core.service.Statuses;
 import org.baton.core.service.Suspicions;
 import org.baton.core.state.Membership;
-import org.baton.core.state.Node;
 import org.baton.core.state.Quorums;
 import org.baton.core.state.Removal;
 import org.baton.core.timing.EvictionTiming;
@@ -82,6 +80,7 @@ final class EvictionPolicy {
     Map<Peer, Status> reports = statuses.getFreshStatuses();
     List<Peer> responsiveVoters = roster.getVoters().stream().filter(reports::containsKey).toList();
     List<Peer> failedNodes = new ArrayList<>();
+    List<Peer> confirmedNodes = new ArrayList<>();
     boolean isAnyDue = false;
     boolean isLeaderFaulty = false;
     for (Map.Entry<Long, Observers> entry : collectObservers(reports).entrySet()) {
@@ -97,6 +96,7 @@ final class EvictionPolicy {
               && !liveness.isReconnecting()
               && isConfirmed(observers, responsiveVoters))
           || silenceNanos >= timing.getProgressTimeoutNanos()) {
+        confirmedNodes.add(node);
         // Each failover loses part of a silence, and more of them may follow.
         long maxTimeoutNanos =
             leadershipNanos + timing.getGracePeriodNanos() < maxSilenceNanos
@@ -112,9 +112,9 @@ final class EvictionPolicy {
     }
     List<Removal> removals = new ArrayList<>();
     reports.values().forEach(status -> removals.addAll(status.failedMembers()));
-    for (Node node : membership.nodes()) {
-      if (!reports.containsKey(node.toPeer())) {
-        removals.addAll(listOverdueFollowers(node));
+    for (Peer node : roster.getVoters()) {
+      if (!reports.containsKey(node)) {
+        removals.addAll(listOverdueFollowers(node, confirmedNodes.contains(node)));
       }
     }
     // Nodes that fail together leave in one view.
@@ -131,31 +131,32 @@ final class EvictionPolicy {
 
   /**
    * A silent node no longer reports a follower that had stopped before. The two silences count
-   * together against the longest timeout, which would otherwise start again.
+   * together against the longest timeout, which would otherwise start again. Unless the observers
+   * confirm the node's silence, the follower's own must be one that could not wait for them.
    */
-  private List<Removal> listOverdueFollowers(Node node) {
-    long graceNanos = liveness.getTiming().getGracePeriodNanos();
-    long nodeSilenceNanos = liveness.getSilenceNanos(node.toPeer());
-    if (nodeSilenceNanos < graceNanos) {
+  private List<Removal> listOverdueFollowers(Peer node, boolean isConfirmed) {
+    long nodeSilenceNanos = liveness.getSilenceNanos(node);
+    if (nodeSilenceNanos < liveness.getTiming().getGracePeriodNanos()) {
       return List.of();
     }
-    List<ObservedMember> voters =
-        node.voterIds().stream().flatMap(id -> statuses.findLastReport(id).stream()).toList();
-    long lastStatusNanos = voters.stream().mapToLong(ObservedMember::receivedNanos).max().orElse(0);
+    long timeoutNanos = getEvictionTiming().getEvictionSilenceNanos(Long.MAX_VALUE);
+    long healthyNanos = liveness.getTiming().getMaxHealthySilenceNanos();
+    long minNanos = isConfirmed ? 0 : Math.max(timeoutNanos - healthyNanos, healthyNanos);
     List<Removal> removals = new ArrayList<>();
-    for (ObservedMember voter : voters) {
-      // A status lists a follower until it has been silent for the grace period.
-      long omittedNanos = lastStatusNanos - voter.receivedNanos();
-      long silenceNanos = graceNanos + omittedNanos + nodeSilenceNanos;
-      if (omittedNanos > 0
-          && silenceNanos >= getEvictionTiming().getEvictionSilenceNanos(Long.MAX_VALUE)) {
-        String reason =
-            "silent to its node, and then with it, for "
-                + NANOSECONDS.toMillis(silenceNanos)
-                + " ms";
-        removals.add(new Removal(voter.report().memberId(), false, reason));
-      }
-    }
+    statuses
+        .findLastStatus(node)
+        .map(Status::followerSilenceNanos)
+        .orElse(Map.of())
+        .forEach(
+            (memberId, followerNanos) -> {
+              long totalNanos = followerNanos + nodeSilenceNanos;
+              if (followerNanos >= minNanos && totalNanos >= timeoutNanos) {
+                String reason =
+                    "silent to its node, and then with it, for %d ms"
+                        .formatted(NANOSECONDS.toMillis(totalNanos));
+                removals.add(new Removal(memberId, false, reason));
+              }
+            });
     return removals;
   }
 
