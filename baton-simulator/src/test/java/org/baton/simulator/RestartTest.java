@@ -383,7 +383,7 @@ final class RestartTest {
           awaitCondition(cluster, () -> cluster.listRunning().isEmpty(), TIMEOUT);
           SimulatedMember last =
               cluster.getMembers().stream()
-                  .max(Comparator.comparingLong(it -> it.getStatus().view().id()))
+                  .max(Comparator.comparingLong(it -> it.getExecutedView().id()))
                   .orElseThrow();
           assertThat(last.getStatus().archive().members()).containsExactly(last.getSelf());
           cluster.getMembers().stream().toList().forEach(cluster.getFaults()::restart);

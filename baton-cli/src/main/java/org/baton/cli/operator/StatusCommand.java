@@ -1,5 +1,6 @@
 package org.baton.cli.operator;
 
+import org.baton.core.member.diagnostics.Stall;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -79,7 +80,7 @@ public final class StatusCommand extends AdminCommand {
           .forEach(line -> rows.add(List.of("latency", line)));
     }
     rows.add(List.of("ordered index", status.orderedIndex()));
-    rows.addAll(describeArchive(status));
+    rows.addAll(describeArchive(report));
     for (ModuleSpec module : status.modules()) {
       rows.add(List.of(Console.formatEnum(module.kind()), module));
     }
@@ -89,12 +90,16 @@ public final class StatusCommand extends AdminCommand {
     return Console.formatTable(rows);
   }
 
-  private static List<List<?>> describeArchive(MemberStatus status) {
+  private static List<List<?>> describeArchive(MemberReport report) {
+    MemberStatus status = report.status();
     ArchiveStatus archive = status.archive();
     if (archive.pendingRestart().isPresent()) {
       return ForceRestartCommand.describePendingRestart(archive.pendingRestart().get());
     }
-    if (archive.generation() > 0 && status.view().id() == 0) {
+    boolean awaitsFirstView =
+        status.view().id() == 0
+            || report.diagnostics().stall().filter(it -> it.cause() == Stall.Cause.FIRST_VIEW).isPresent();
+    if (archive.generation() > 0 && awaitsFirstView) {
       String origin =
           archive.restart().map(ForceRestartCommand::describeRestart).orElse("founding");
       return List.of(

@@ -1,5 +1,7 @@
 package org.baton.cli.operator;
 
+import org.baton.core.state.Generation;
+import org.baton.api.Departure;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -53,7 +55,7 @@ record StatusTables(int maxRowCount) {
             formatTable(
                 List.of("DEPARTED", "TYPE", "REASON"),
                 report.status().departures().reversed(),
-                it -> List.of(it.member(), it.voluntary() ? "left" : "evicted", it.reason())))
+                StatusTables::describeDeparture))
         .flatMap(List::stream)
         .toList();
   }
@@ -102,6 +104,13 @@ record StatusTables(int maxRowCount) {
             .throttleCause()
             .map(cause -> ", throttles senders (" + Console.formatEnum(cause) + ")")
             .orElse("");
+  }
+
+  static List<?> describeDeparture(Departure departure) {
+    String involuntaryType =
+        departure.reason().startsWith(Generation.DEPARTURE_REASON_PREFIX) ? "stopped" : "evicted";
+    return List.of(
+        departure.member(), departure.voluntary() ? "left" : involuntaryType, departure.reason());
   }
 
   private static List<?> describeSuspicion(Suspicion suspicion) {

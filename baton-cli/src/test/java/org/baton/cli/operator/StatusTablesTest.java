@@ -1,5 +1,8 @@
 package org.baton.cli.operator;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.baton.api.Departure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -21,6 +24,18 @@ class StatusTablesTest {
         .map(line -> line.split("[# ]", 2)[0])
         .containsExactly("", "MEMBER", "m7", "m3", "m399", "and");
     assertThat(lines.getLast()).startsWith("and 397 more");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, it left, left",
+    "false, its process has exited, evicted",
+    "false, the group restarted as generation 2, stopped"
+  })
+  void namesTheTypeOfADeparture(boolean isVoluntary, String reason, String expectedType) {
+    var departure = new Departure(createSummary(0).member(), isVoluntary, reason, 0);
+
+    assertThat(StatusTables.describeDeparture(departure).get(1)).isEqualTo(expectedType);
   }
 
   /** The lag in milliseconds equals {@code index}. */

@@ -132,7 +132,8 @@ record MemberModules(
                               protocolExecutor,
                               it,
                               deliveryQueue,
-                              stateTransfer.deferDownload()));
+                              status::onCheckpointReplay,
+ stateTransfer.deferDownload()));
               return module;
             });
 

@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.core.member.delivery.StatusPublisher;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -156,6 +157,11 @@ public final class StackMember implements ManagedMember {
    */
   public void fail(Throwable failure) {
     lifecycle.fail(failure);
+  }
+
+  /** See {@link StatusPublisher#getExecutedView}. */
+  public View getExecutedView() {
+    return driver.getStatusPublisher().getExecutedView();
   }
 
   /** Includes the departures that are not durable, which {@link #getStatus} omits. Thread-safe. */

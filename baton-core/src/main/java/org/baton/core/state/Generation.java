@@ -12,6 +12,9 @@ public record Generation(long number, long founderId) {
   /** A forced generation outranks any that the missing members may have reached on their own. */
   public static final long MIN_FORCED_STEP = 1000;
 
+  /** Precedes the generation's number in the departure of a member of its predecessor. */
+  public static final String DEPARTURE_REASON_PREFIX = "the group restarted as generation ";
+
   public MessagePosition createPosition(long groupId, long index) {
     return new MessagePosition(groupId, number, founderId, index);
   }

@@ -1,5 +1,7 @@
 package org.baton.simulator.cluster;
 
+import org.baton.api.View;
+import org.baton.api.MemberStatus;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import java.util.Optional;
@@ -66,6 +68,20 @@ final class CheckpointFilter {
       SimulatedReader.restoreState(application, ended.getLastIndex(), state);
     }
     return replay == null ? application : replay.getCallbacks();
+  }
+
+  void deliverView(View view) {
+    Application target = selectTarget();
+    if (replay != null) {
+      MemberStatus status = member.getStatus();
+      if (status.view().id() < view.id() || status.modules().isEmpty()) {
+        cluster.reportViolation(
+            Readers.CHECK,
+            "%s replays view %d, but its status has view %d and the modules %s"
+                .formatted(member, view.id(), status.view().id(), status.modules()));
+      }
+    }
+    target.onView(view);
   }
 
   /** A snapshot replaces the replayed state. */

@@ -77,7 +77,7 @@ public final class PersistentFaultCheck {
     long viewId =
         healthy.stream().mapToLong(it -> it.getApplication().getView().id()).max().orElse(0);
     return cluster.getIncarnations().stream()
-        .flatMap(it -> List.of(it.getApplication().getView(), it.getStatus().view()).stream())
+        .flatMap(it -> List.of(it.getApplication().getView(), it.getExecutedView()).stream())
         .filter(view -> view.id() >= viewId && !view.members().isEmpty())
         .allMatch(
             view ->
@@ -91,6 +91,6 @@ public final class PersistentFaultCheck {
         && cluster.getSettings().archive().filter(it -> it.memberCount() != 1).isPresent()
         && cluster.listRunning().stream()
             .filter(it -> !faultyNodes.contains(it.getIndex()) && !it.getApplication().hasJoined())
-            .noneMatch(learner -> learner.getStatus().view().members().equals(view.members()));
+            .noneMatch(learner -> learner.getExecutedView().members().equals(view.members()));
   }
 }

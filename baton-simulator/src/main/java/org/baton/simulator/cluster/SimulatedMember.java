@@ -62,6 +62,7 @@ public final class SimulatedMember {
   private final Member renumberedMember;
   private final List<CompletableFuture<?>> requests = new ArrayList<>();
   private @Nullable MemberStatus statusAtCrash;
+  private @Nullable View viewAtCrash;
   private Set<Long> recordedVoterIdsAtCrash = Set.of();
   private final Set<MessageId> resolvedIds = new HashSet<>();
   private List<SwapRecord> listedSwaps = List.of();
@@ -300,9 +301,15 @@ public final class SimulatedMember {
   void crash(boolean silent) {
     recorder.recordAcceptedSequence();
     statusAtCrash = member.getStatus();
+    viewAtCrash = member.getExecutedView();
     process.crash(silent);
     member.close();
     process.getDisk().ifPresent(disk -> recordedVoterIdsAtCrash = readVoterIds(disk));
+  }
+
+  /** Unlike the status, this has the voters of a provisional generation after a replay. */
+  public View getExecutedView() {
+    return viewAtCrash != null ? viewAtCrash : member.getExecutedView();
   }
 
   public List<Departure> listExecutedDepartures() {
@@ -310,7 +317,7 @@ public final class SimulatedMember {
   }
 
   FinalViews getFinalViews() {
-    return new FinalViews(getStatus().view(), recordedVoterIdsAtCrash);
+    return new FinalViews(getExecutedView(), recordedVoterIdsAtCrash);
   }
 
   /** Returns the voters of the last view on {@code disk}, or none if its record is unreadable. */
@@ -391,7 +398,7 @@ public final class SimulatedMember {
 
     @Override
     public void onView(View view) {
-      runUnlessCrashed(() -> checkpoints.selectTarget().onView(view));
+      runUnlessCrashed(() -> checkpoints.deliverView(view));
     }
 
     @Override

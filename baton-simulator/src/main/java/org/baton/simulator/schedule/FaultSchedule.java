@@ -216,7 +216,7 @@ final class FaultSchedule {
     }
     return remaining.size() >= 2
         && cluster.listRunning().stream()
-            .map(member -> member.getStatus().view().members())
+            .map(member -> member.getExecutedView().members())
             .filter(voters -> !voters.isEmpty())
             .allMatch(
                 voters -> 2 * voters.stream().filter(remaining::contains).count() > voters.size());

@@ -87,8 +87,7 @@ final class PowerLosses {
   /** The next restart includes the late disks, so it may recover a longer history. */
   private void interruptProvisionalGeneration() {
     if (cluster.listRunning().stream()
-        .map(SimulatedMember::getStatus)
-        .anyMatch(status -> status.hasMajority() && status.view().id() == 0)) {
+        .anyMatch(it -> it.getStatus().hasMajority() && it.getExecutedView().id() == 0)) {
       cluster.getTotals().add("faults", "interrupted_restart", 1);
       period.schedule(
           random.nextNanos(20, 120),

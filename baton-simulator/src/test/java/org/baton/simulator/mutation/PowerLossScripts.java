@@ -77,7 +77,7 @@ final class PowerLossScripts {
         cluster.getMembers().stream()
             .sorted(
                 Comparator.comparingInt(
-                    it -> -it.getStatus().view().members().indexOf(it.getSelf())))
+                    it -> -it.getExecutedView().members().indexOf(it.getSelf())))
             .filter(member -> !archives.contains(member))
             .limit(archives.size())
             .toList();

@@ -16,19 +16,40 @@ import org.jspecify.annotations.Nullable;
 final class FinalState {
   private SwapHistory executedHistory = SwapHistory.EMPTY;
   private @Nullable SwapHistory durableHistory;
+  private List<ModuleSpec> admissionModules = List.of();
+  private boolean hasLaterState;
   private volatile @Nullable GroupState durableState;
   private volatile List<ModuleSpec> modules = List.of();
   private volatile List<SwapRecord> swaps = List.of();
   private volatile List<Departure> departures = List.of();
 
   synchronized void setExecutedState(GroupState state) {
+    if (admissionModules.isEmpty()) {
+      admissionModules = state.deployment().getModules();
+    }
     if (!state.deployment().history().equals(executedHistory)) {
       executedHistory = state.deployment().history();
       updateSwaps();
     }
   }
 
+  /**
+   * Follows the replay after a checkpoint until a later state is durable, which in a restart it is
+   * not before the first view. Up to the replay's first state, the modules are the inherited ones.
+   */
+  synchronized void setReplayedState(Optional<GroupState> state) {
+    if (!hasLaterState) {
+      state.ifPresent(this::applyState);
+      modules = modules.isEmpty() ? admissionModules : modules;
+    }
+  }
+
   synchronized void setDurableState(GroupState state) {
+    hasLaterState = true;
+    applyState(state);
+  }
+
+  private void applyState(GroupState state) {
     durableState = state;
     modules = state.deployment().getModules();
 

@@ -1,5 +1,6 @@
 package org.baton.core.member.delivery;
 
+import org.baton.core.storage.record.ArchivedSlot;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,7 +84,18 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
       replayedState = next;
       finalState.setDurableState(next);
     }
-    for (SlotEvent event : eventsBefore) {
+    recordReplayedViews(eventsBefore);
+  }
+
+  /** Precedes the callbacks of {@code slot} in the replay after a checkpoint. Thread-safe. */
+  public void onCheckpointReplay(ArchivedSlot slot) {
+    finalState.setReplayedState(slot.state().filter(it -> !it.isProvisional()));
+    recordReplayedViews(slot.eventsBefore());
+    recordReplayedViews(slot.eventsAfter());
+  }
+
+  private void recordReplayedViews(List<SlotEvent> events) {
+    for (SlotEvent event : events) {
       if (event instanceof SlotEvent.ViewEvent(View replayed)) {
         replayedView = replayed;
       }
@@ -144,7 +156,8 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
     boolean isInMajority = hasMajority && !published.view().members().isEmpty();
     GroupState replayed = published.view().members().isEmpty() ? replayedState : null;
     return new MemberStatus(
-        replayed == null ? published.view() : replayedView,
+        // A provisional generation has the view 0, which no callback announces.
+        published.view().id() == 0 && replayedView.id() > 0 ? replayedView : published.view(),
         replayed == null ? published.roles() : replayed.membership().roles(),
         finalState.getModules(),
         isInMajority,
@@ -175,6 +188,12 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
     ArchiveMember.State state =
         last.state().isSyncing() ? ArchiveMember.State.STALLED : last.state();
     return new ArchiveMember(last.member(), state, last.syncedIndex(), false);
+  }
+
+  /** Returns the voters of a provisional generation too, as the view 0. Thread-safe. */
+  public View getExecutedView() {
+    View published = status.view();
+    return published.members().isEmpty() ? replayedView : published;
   }
 
   /** Thread-safe. */

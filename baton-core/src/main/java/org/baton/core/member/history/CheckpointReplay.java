@@ -1,5 +1,7 @@
 package org.baton.core.member.history;
 
+import org.baton.core.storage.record.ArchivedSlot;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -38,6 +40,7 @@ final class CheckpointReplay implements OwnNode.Events {
       CheckpointPort application,
       HistoryFeed feed,
       HistoryReader reader,
+      Consumer<ArchivedSlot> slotObserver,
       Runnable requestSnapshot) {}
 
   private final Peer self;
@@ -157,6 +160,7 @@ final class CheckpointReplay implements OwnNode.Events {
     try {
       if (!entries.isEmpty() && tryLoad()) {
         for (HistoryEntry entry : entries) {
+          ports.slotObserver().accept(entry.slot());
           range.replayEntry(entry, target::onMessage, event -> event.deliverTo(target));
         }
         protocolExecutor.execute(this::onReplayed);

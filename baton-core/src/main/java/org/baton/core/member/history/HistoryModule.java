@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import org.baton.core.storage.record.ArchivedSlot;
 import java.io.DataOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,8 +121,9 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
       Executor protocolExecutor,
       Checkpoint checkpoint,
       CheckpointPort application,
+      Consumer<ArchivedSlot> slotObserver,
       Runnable requestSnapshot) {
-    var ports = new CheckpointReplay.Ports(application, feed, createReader(), requestSnapshot);
+    var ports = new CheckpointReplay.Ports(application, feed, createReader(), slotObserver, requestSnapshot);
     checkpointReplay = new CheckpointReplay(context, local, protocolExecutor, checkpoint, ports);
   }
 

@@ -211,7 +211,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
     }
     voters.addAll(fenced.listVoters());
     departures.forEach(departure -> voters.remove(departure.member()));
-    String reason = "the group restarted as generation " + restart.generation();
+    String reason = Generation.DEPARTURE_REASON_PREFIX + restart.generation();
     for (Peer voter : voters) {
       departures.add(
           new Departure(voter, false, reason, senderSequences.getOrDefault(voter.id(), 0L)));
