@@ -1,6 +1,5 @@
 package org.baton.cli.operator;
 
-import org.baton.core.member.diagnostics.Stall;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.baton.api.MemberStatus;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.member.diagnostics.Stall;
 import org.baton.core.node.health.MemberHealth;
 import org.baton.core.state.ArchiveHosts;
 import org.baton.core.text.PlainText;
@@ -98,7 +98,11 @@ public final class StatusCommand extends AdminCommand {
     }
     boolean awaitsFirstView =
         status.view().id() == 0
-            || report.diagnostics().stall().filter(it -> it.cause() == Stall.Cause.FIRST_VIEW).isPresent();
+            || report
+                .diagnostics()
+                .stall()
+                .filter(it -> it.cause() == Stall.Cause.FIRST_VIEW)
+                .isPresent();
     if (archive.generation() > 0 && awaitsFirstView) {
       String origin =
           archive.restart().map(ForceRestartCommand::describeRestart).orElse("founding");

@@ -1,18 +1,18 @@
 package org.baton.cli.operator;
 
-import org.baton.core.state.Generation;
-import org.baton.api.Departure;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.Diagnostics.MemberSummary;
 import org.baton.core.node.health.MemberHealth;
 import org.baton.core.node.health.Suspicion;
+import org.baton.core.state.Generation;
 import org.baton.core.text.PlainText;
 import org.baton.runtime.admin.MemberReport;
 

@@ -1,17 +1,17 @@
 package org.baton.cli.operator;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.baton.api.Departure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.node.health.MemberHealth;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StatusTablesTest {
   @Test

@@ -133,7 +133,7 @@ record MemberModules(
                               it,
                               deliveryQueue,
                               status::onCheckpointReplay,
- stateTransfer.deferDownload()));
+                              stateTransfer.deferDownload()));
               return module;
             });
 

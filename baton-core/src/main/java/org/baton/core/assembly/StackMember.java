@@ -1,6 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.member.delivery.StatusPublisher;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +30,7 @@ import org.baton.core.latency.LatencyHistogram;
 import org.baton.core.latency.MessageTracer;
 import org.baton.core.latency.Stage;
 import org.baton.core.member.delivery.DeliveryQueue;
+import org.baton.core.member.delivery.StatusPublisher;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.history.HistoryFeed;

@@ -1,13 +1,13 @@
 package org.baton.simulator.cluster;
 
-import org.baton.api.View;
-import org.baton.api.MemberStatus;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.baton.api.Application;
 import org.baton.api.Checkpoint;
+import org.baton.api.MemberStatus;
+import org.baton.api.View;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,7 +15,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.baton.core.platform.Disk;
 import org.baton.core.storage.segment.DiskQueue;
-import org.baton.core.storage.segment.RecordFiles;
+import org.baton.core.storage.segment.FileVerifier;
+import org.baton.core.storage.segment.FileVerifier.Progress;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -49,7 +50,7 @@ final class FileScrubber {
   // Confined to the running step and its callback.
   private final ArrayDeque<String> remainingNames = new ArrayDeque<>();
   private final Set<String> reportedNames = new HashSet<>();
-  private long offset;
+  private Progress resumePoint = Progress.START;
 
   /** {@code onDamage} gets a file's name in each pass that finds it damaged. */
   FileScrubber(
@@ -102,16 +103,16 @@ final class FileScrubber {
     }
     for (long byteCount = 0; byteCount < STEP_BYTES / 2 && !remainingNames.isEmpty(); ) {
       String name = remainingNames.remove();
-      long startOffset = offset;
-      offset = 0;
+      Progress previous = resumePoint;
+      resumePoint = Progress.START;
       try {
-        RecordFiles.Progress progress = RecordFiles.verify(disk, name, startOffset, STEP_BYTES);
+        Progress progress = FileVerifier.verifyStep(disk, name, previous, STEP_BYTES);
         if (!progress.isComplete()) {
           remainingNames.addFirst(name);
-          offset = progress.offset();
+          resumePoint = progress;
           break;
         }
-        byteCount += FILE_COST_BYTES + progress.offset() - startOffset;
+        byteCount += FILE_COST_BYTES + progress.offset() - previous.offset();
       } catch (NoSuchFileException | ClosedChannelException _) {
         // It was retired or deleted since the listing, or the member terminates.
       } catch (IOException e) {

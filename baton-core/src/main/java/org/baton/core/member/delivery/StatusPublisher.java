@@ -1,6 +1,5 @@
 package org.baton.core.member.delivery;
 
-import org.baton.core.storage.record.ArchivedSlot;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +18,7 @@ import org.baton.core.slot.SlotEvent;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.PendingSwap;
+import org.baton.core.storage.record.ArchivedSlot;
 import org.baton.core.storage.record.LogEntry;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ProtocolModule;

@@ -1,13 +1,12 @@
 package org.baton.core.member.history;
 
-import org.baton.core.storage.record.ArchivedSlot;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Checkpoint;
 import org.baton.api.Peer;
@@ -16,6 +15,7 @@ import org.baton.core.member.service.OwnNode;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Durability;
+import org.baton.core.storage.record.ArchivedSlot;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;

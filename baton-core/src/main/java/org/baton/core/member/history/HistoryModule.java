@@ -1,6 +1,5 @@
 package org.baton.core.member.history;
 
-import org.baton.core.storage.record.ArchivedSlot;
 import java.io.DataOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.baton.core.member.transfer.FileTransfer.Priority;
 import org.baton.core.service.MemberReport;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
+import org.baton.core.storage.record.ArchivedSlot;
 import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
@@ -123,7 +123,9 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
       CheckpointPort application,
       Consumer<ArchivedSlot> slotObserver,
       Runnable requestSnapshot) {
-    var ports = new CheckpointReplay.Ports(application, feed, createReader(), slotObserver, requestSnapshot);
+    var ports =
+        new CheckpointReplay.Ports(
+            application, feed, createReader(), slotObserver, requestSnapshot);
     checkpointReplay = new CheckpointReplay(context, local, protocolExecutor, checkpoint, ports);
   }
 

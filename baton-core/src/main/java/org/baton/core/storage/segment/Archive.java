@@ -297,6 +297,11 @@ public final class Archive {
         .toList();
   }
 
+  static Optional<Matcher> matchSegmentName(String fileName) {
+    return Optional.of(FILE_NAME.matcher(fileName))
+        .filter(it -> it.matches() && fileName.endsWith(SEGMENT));
+  }
+
   static ArchivePosition parsePosition(Matcher file) {
     return new ArchivePosition(Long.parseLong(file.group(2)), Long.parseLong(file.group(3)));
   }

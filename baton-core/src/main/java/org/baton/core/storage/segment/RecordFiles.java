@@ -9,9 +9,6 @@ import org.baton.core.state.ArchivePosition;
 
 /** Small files that are replaced as a whole. After a power loss, one has its old or new content. */
 public final class RecordFiles {
-  /** Bounds the reads of one {@link #verify}. */
-  private static final int MIN_RECORD_COST_BYTES = 256;
-
   private RecordFiles() {}
 
   /** Returns once {@code content} is durable. Two threads must not write one name at once. */
@@ -38,41 +35,6 @@ public final class RecordFiles {
   /** The stream throws {@link CorruptFileException} instead of returning a wrong byte. */
   public static InputStream openStream(Disk disk, String name) throws IOException {
     return new VerifyingInputStream(RecordReader.open(disk, name));
-  }
-
-  /** The records before {@code offset} are intact. */
-  public record Progress(long offset, boolean isComplete) {}
-
-  /**
-   * Verifies about {@code maxBytes} of any file of records, as they are on the device. A segment
-   * may be growing, or end with an incomplete write.
-   *
-   * @param offset 0, or that of the previous result
-   * @throws CorruptFileException if a record that was synced is damaged
-   */
-  public static Progress verify(Disk disk, String name, long offset, long maxBytes)
-      throws IOException {
-    String originalName =
-        HistoryFile.parseName(name)
-            .map(it -> new Archive(disk, it.archiveName()).getSegmentName(it.start()))
-            .orElse(name);
-    disk.dropCache(name, offset, maxBytes);
-    try (RecordReader reader = RecordReader.open(disk, name, originalName)) {
-      reader.skipTo(offset);
-      for (long byteCount = 0; byteCount < maxBytes; ) {
-        RecordReader.FileRecord next = reader.readRecord();
-        if (next == null
-            && (!originalName.endsWith(Archive.SEGMENT) || reader.hasLaterSyncProof())) {
-          throw reader.createInvalidRecordError();
-        }
-        if (next == null || next.kind() == RecordHeader.RecordKind.END) {
-          return new Progress(reader.getOffset(), true);
-        }
-        byteCount +=
-            Math.max(RecordHeader.BYTES + next.payload().remaining(), MIN_RECORD_COST_BYTES);
-      }
-      return new Progress(reader.getOffset(), false);
-    }
   }
 
   /** Returns once the deletion is durable. */

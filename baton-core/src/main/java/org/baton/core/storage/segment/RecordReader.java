@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.baton.core.platform.Disk;
@@ -22,10 +23,18 @@ final class RecordReader implements Closeable {
   private static final int SCAN_BYTES = 1 << 20;
   private static final byte[] ZEROS = new byte[64 << 10];
 
+  /** The page cache keeps a folio, of up to this size, unless all of it is dropped. */
+  private static final long FOLIO_BYTES = 2 << 20;
+
   private final String name;
   private final String originalName;
   private final Disk.File file;
   private long size;
+
+  /** Present if each range is dropped from the page cache before it is read. */
+  private @Nullable Disk uncachedDisk;
+
+  private final BitSet droppedFolios = new BitSet(0);
   private int formatVersion;
   private long offset = RecordHeader.PREAMBLE_BYTES;
 
@@ -44,7 +53,17 @@ final class RecordReader implements Closeable {
 
   /** The checksums cover {@code originalName}. */
   static RecordReader open(Disk disk, String name, String originalName) throws IOException {
+    return start(new RecordReader(name, originalName, disk.openFile(name)));
+  }
+
+  /** Like {@link #open}, but reads every record from the device. */
+  static RecordReader openUncached(Disk disk, String name, String originalName) throws IOException {
     var reader = new RecordReader(name, originalName, disk.openFile(name));
+    reader.uncachedDisk = disk;
+    return start(reader);
+  }
+
+  private static RecordReader start(RecordReader reader) throws IOException {
     try {
       reader.readStart();
       return reader;
@@ -165,8 +184,16 @@ final class RecordReader implements Closeable {
    * again, because a writer may have added both since the first attempt.
    */
   boolean hasLaterSyncProof() throws IOException {
-    return findLastHeader(kind -> kind == RecordKind.SYNCED || kind == RecordKind.END).isPresent()
-        && readRecordAt(offset) == null;
+    return findLaterSyncProof().isPresent();
+  }
+
+  /** Returns the position of the last record that {@link #hasLaterSyncProof} would find. */
+  Optional<ArchivePosition> findLaterSyncProof() throws IOException {
+    Optional<RecordHeader> proof =
+        findLastHeader(kind -> kind == RecordKind.SYNCED || kind == RecordKind.END);
+    return proof.isPresent() && readRecordAt(offset) == null
+        ? proof.map(RecordHeader::position)
+        : Optional.empty();
   }
 
   /** Searches the unread bytes from their end, so a corrupt record hides no later header. */
@@ -196,9 +223,21 @@ final class RecordReader implements Closeable {
   }
 
   private ByteBuffer readBytes(long fileOffset, int length) throws IOException {
+    if (uncachedDisk != null) {
+      dropFolios(uncachedDisk, fileOffset, length);
+    }
     ByteBuffer bytes = ByteBuffer.allocate(length);
     file.read(fileOffset, bytes);
     return bytes.flip();
+  }
+
+  private void dropFolios(Disk disk, long fileOffset, int length) throws IOException {
+    int first = droppedFolios.nextClearBit((int) (fileOffset / FOLIO_BYTES));
+    int end = (int) Math.ceilDiv(fileOffset + length, FOLIO_BYTES);
+    if (first < end) {
+      disk.dropCache(name, first * FOLIO_BYTES, (end - first) * FOLIO_BYTES);
+      droppedFolios.set(first, end);
+    }
   }
 
   @Override
