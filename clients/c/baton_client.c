@@ -49,6 +49,14 @@ enum {
   WELCOME = 65,
 };
 
+// A name that the connection owns or is opening, as far as the returned events tell.
+typedef struct {
+  uint64_t opening_sequence; // 0 unless an opening is unanswered.
+  bool is_owned;
+  size_t size;
+  char text[MAX_NAME_BYTES];
+} name_state;
+
 struct baton_member {
   int descriptor;
   uint64_t id;
@@ -64,6 +72,9 @@ struct baton_member {
   uint64_t *cumulative_bytes;
   size_t ring_size;
   int unanswered_count;
+
+  name_state *names;
+  size_t name_count, name_capacity;
 
   uint64_t message_index, reported_index;
   int64_t report_deadline_millis;
@@ -198,6 +209,11 @@ baton_result baton_flush(baton_member *member) {
       offset += (size_t)count;
     } else if (errno == EPIPE || errno == ECONNRESET) {
       break; // The frames that remain to be read say why the daemon has closed the connection.
+    } else if (errno == EAGAIN) { // An event loop has set O_NONBLOCK.
+      struct pollfd request = {.fd = member->descriptor, .events = POLLOUT};
+      if (poll(&request, 1, -1) < 0 && errno != EINTR) {
+        set_error(member, BATON_CLOSED, "DISCONNECTED: poll failed: %s", strerror(errno));
+      }
     } else if (errno != EINTR) {
       set_error(member, BATON_CLOSED, "DISCONNECTED: send failed: %s", strerror(errno));
     }
@@ -241,7 +257,7 @@ static baton_result fill_input(baton_member *member, size_t frame_bytes, int tim
     member->input_end += (size_t)count;
     return BATON_OK;
   }
-  if (count < 0 && errno == EINTR) {
+  if (count < 0 && (errno == EINTR || errno == EAGAIN)) {
     return BATON_NO_EVENT;
   }
   return set_error(member, BATON_CLOSED, "DISCONNECTED: %s",
@@ -358,6 +374,7 @@ void baton_close(baton_member *member) {
     }
     free(member->input);
     free(member->cumulative_bytes);
+    free(member->names);
     free(member);
   }
 }
@@ -393,6 +410,43 @@ static void decode_view(baton_member *member, field_reader *body, baton_event *e
   }
 }
 
+static name_state *find_name(baton_member *member, baton_bytes name) {
+  for (size_t index = 0; index < member->name_count; index++) {
+    name_state *state = &member->names[index];
+    if (state->size == name.size && memcmp(state->text, name.data, name.size) == 0) {
+      return state;
+    }
+  }
+  return NULL;
+}
+
+static void remove_name_if_unused(baton_member *member, name_state *state) {
+  if (!state->is_owned && state->opening_sequence == 0) {
+    *state = member->names[--member->name_count];
+  }
+}
+
+// The closure of an ownership precedes the answer to the name's next opening.
+static void update_name(baton_member *member, baton_bytes name, bool is_opened) {
+  name_state *state = find_name(member, name);
+  if (state != NULL) {
+    if (is_opened || !state->is_owned) {
+      state->opening_sequence = 0;
+    }
+    state->is_owned = is_opened;
+    remove_name_if_unused(member, state);
+  }
+}
+
+static void remove_refused_openings(baton_member *member) {
+  for (size_t index = member->name_count; index-- > 0;) {
+    if (member->names[index].opening_sequence > member->last_sequence) {
+      member->names[index].opening_sequence = 0;
+      remove_name_if_unused(member, &member->names[index]);
+    }
+  }
+}
+
 // Returns false if the sequence number is not that of a send without a result.
 static bool decode_send_result(baton_member *member, field_reader *body, baton_event *event) {
   event->sequence = read_integer(body, 8);
@@ -405,6 +459,7 @@ static bool decode_send_result(baton_member *member, field_reader *body, baton_e
     event->code = read_string(body);
     event->count = member->last_sequence - event->sequence + 1;
     member->last_sequence = event->sequence - 1;
+    remove_refused_openings(member);
   }
   return true;
 }
@@ -463,11 +518,15 @@ static bool decode_event(baton_member *member, field_reader *body, baton_event *
   case BATON_NAME_ACCEPTED:
     event->name = read_string(body);
     event->number = read_integer(body, 8);
+    if (event->type == BATON_NAME_OPENED) {
+      update_name(member, event->name, true);
+    }
     return true;
   case BATON_NAME_CLOSED:
     event->name = read_string(body);
     event->number = read_integer(body, 8);
     event->is_end_known = read_integer(body, 1) != 0;
+    update_name(member, event->name, false);
     break;
   case BATON_CALL_FAILED:
     member->unanswered_count--;
@@ -574,8 +633,39 @@ baton_result baton_send_message(baton_member *member, const void *payload, size_
   return put_send(member, SEND, NULL, 0, payload, payload_bytes);
 }
 
+static bool reserve_name(baton_member *member) {
+  if (member->name_count == member->name_capacity) {
+    size_t capacity = 2 * member->name_capacity + 1;
+    name_state *names = realloc(member->names, capacity * sizeof *names);
+    if (names == NULL) {
+      return false;
+    }
+    member->names = names;
+    member->name_capacity = capacity;
+  }
+  return true;
+}
+
+// The events identify only the name, so a second unanswered opening would make them ambiguous.
 baton_result baton_open_name(baton_member *member, const char *name) {
-  return put_send(member, OPEN_NAME, name, 0, NULL, 0);
+  if (!reserve_name(member)) {
+    return set_error(member, BATON_INVALID, "NO_MEMORY: too many names are open");
+  }
+  baton_bytes text = name == NULL ? (baton_bytes){"", 0} : (baton_bytes){name, strlen(name)};
+  name_state *state = find_name(member, text);
+  if (state != NULL && state->opening_sequence != 0) {
+    return check_writable(member);
+  }
+  baton_result result = put_send(member, OPEN_NAME, name, 0, NULL, 0);
+  if (result == BATON_OK) {
+    if (state == NULL) {
+      state = &member->names[member->name_count++];
+      *state = (name_state){.size = text.size};
+      memcpy(state->text, text.data, text.size);
+    }
+    state->opening_sequence = member->last_sequence;
+  }
+  return result;
 }
 
 baton_result baton_send_named(baton_member *member, const char *name, uint64_t number,

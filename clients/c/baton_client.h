@@ -85,6 +85,7 @@ uint64_t baton_get_id(const baton_member *member);
 bool baton_has_joined(const baton_member *member);
 
 // For an event loop. Before each wait, call baton_receive_event with 0 until it has no event.
+// The loop may set O_NONBLOCK. A write still waits while the socket's buffer is full.
 int baton_get_descriptor(const baton_member *member);
 
 // Reports the preceding event as handled, flushes before it waits, and sets *event to the next one.
@@ -104,7 +105,8 @@ uint64_t baton_get_next_sequence(const baton_member *member);
 // 256 KiB are buffered. A write has no timeout, and cannot deadlock with the daemon.
 baton_result baton_send_message(baton_member *member, const void *payload, size_t payload_bytes);
 
-// See docs/named-senders.md.
+// See docs/named-senders.md. While an opening is unanswered, another one of its name has no effect,
+// takes no sequence number, and shares its answer.
 baton_result baton_open_name(baton_member *member, const char *name);
 baton_result baton_send_named(baton_member *member, const char *name, uint64_t number,
                               const void *payload, size_t payload_bytes);

@@ -2,6 +2,7 @@
 // With one argument, it prints the error with which that connection ends.
 #include "baton_client.h"
 
+#include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -148,6 +149,35 @@ static void test_new_owner_fences_a_name(void) {
   REQUIRE(is_equal(await_event(1, BATON_NAME_CLOSED, true).code, "RETIRED"));
 }
 
+static void test_repeated_opening_shares_the_answer(void) {
+  uint64_t sequence = baton_get_next_sequence(members[0]);
+  for (int count = 0; count < 3; count++) {
+    REQUIRE(baton_open_name(members[0], "gateway") == BATON_OK);
+    if (count > 0) {
+      REQUIRE(is_equal(await_event(0, BATON_NAME_CLOSED, false).code, "FENCED"));
+    }
+    REQUIRE(baton_open_name(members[0], "gateway") == BATON_OK);
+    REQUIRE(baton_get_next_sequence(members[0]) == ++sequence);
+    await_event(0, BATON_NAME_OPENED, false);
+  }
+  REQUIRE(baton_send_named(members[0], "unopened", 1, "", 0) == BATON_OK);
+  REQUIRE(baton_open_name(members[0], "other") == BATON_OK);
+  REQUIRE(await_event(0, BATON_REFUSED, false).count == 2);
+  REQUIRE(baton_open_name(members[0], "other") == BATON_OK);
+  REQUIRE(is_equal(await_event(0, BATON_NAME_OPENED, false).name, "other"));
+}
+
+static void test_burst_passes_a_non_blocking_descriptor(void) {
+  REQUIRE(fcntl(baton_get_descriptor(members[0]), F_SETFL, O_NONBLOCK) == 0);
+  for (int count = 0; count < 8; count++) {
+    REQUIRE(baton_send_message(members[0], state, sizeof state) == BATON_OK);
+  }
+  for (int count = 0; count < 8; count++) {
+    baton_event event = await_event(0, BATON_MESSAGE, true);
+    REQUIRE(event.data.size == sizeof state && memcmp(event.data.data, state, sizeof state) == 0);
+  }
+}
+
 static void test_leaver_terminates(void) {
   REQUIRE(baton_leave_group(members[1]) == BATON_OK);
   REQUIRE(baton_send_message(members[1], "x", 1) == BATON_INVALID && has_error(1, "LEAVING"));
@@ -182,6 +212,8 @@ int main(int argument_count, char **arguments) {
     test_barrier_follows_an_accepted_message();
     test_unanswered_requests_are_limited();
     test_new_owner_fences_a_name();
+    test_repeated_opening_shares_the_answer();
+    test_burst_passes_a_non_blocking_descriptor();
     test_leaver_terminates();
   }
   baton_close(members[0]);

@@ -517,6 +517,10 @@ class Member:
         # The encoding of each open name.
         self._open_names: dict[str, bytes] = {}
         self._has_opened_name = False
+        # The names between their NameOpened and NameClosed, even if they are being opened again.
+        self._owned_names: set[str] = set()
+        # The sequence number of each opening whose answer receive_event has yet to return.
+        self._opening_sequences: dict[str, int] = {}
         # Below this bound, a sequence number after the last one still names a refused send.
         self._refused_end = 0
         self._last_refusal: Event | None = None
@@ -571,9 +575,11 @@ class Member:
                     end_sequence = self._last_sequence + 1
                     event = Refused(range(first_sequence, end_sequence), reason)
                     refused_end = max(self._refused_end, end_sequence)
+                    openings = self._opening_sequences.copy()
+                    openings = {name: it for name, it in openings.items() if it < first_sequence}
                 # No call may follow: a handler's send would reuse a sequence of the event.
                 self._unreported_bounds = first_sequence, end_sequence
-                self._last_sequence = first_sequence - 1
+                self._last_sequence, self._opening_sequences = first_sequence - 1, openings
                 self._last_refusal, self._refused_end = event, refused_end
             else:
                 event = self._decode_event(frame_type, _FieldReader(body))
@@ -617,8 +623,14 @@ class Member:
         return MessageId(self.peer.id, sequence)
 
     def open_name(self, name: str) -> None:
-        """Become the owner of `name`. The result is a NameOpened, NameClosed or Refused event."""
-        self._queue_name_request(_FrameType.OPEN_NAME, _encode_name(name))
+        """Become the owner of `name`. The result is a NameOpened, NameClosed or Refused event.
+
+        Until then, another call for `name` has no effect, and shares that result.
+        """
+        encoded_name = _encode_name(name)
+        if name in self._opening_sequences:
+            return
+        self._opening_sequences[name] = self._queue_name_request(_FrameType.OPEN_NAME, encoded_name)
         if name in self._open_names:  # No call may follow: a signal handler could raise there.
             del self._open_names[name]
 
@@ -635,8 +647,9 @@ class Member:
         if not 0 < number <= MAX_NUMBER:
             raise ValueError(f"number is {number}, expected 1 to {MAX_NUMBER}")
         content = _U64.pack(number) + encoded_name + payload
+        payload_bytes = len(content) - _U64.size - len(encoded_name)  # len(payload) counts items.
         name_bytes = _NAME_OVERHEAD_BYTES + len(encoded_name) - _U32.size
-        self._queue_send(_FrameType.SEND_NAMED, content, len(payload), name_bytes, flush)
+        self._queue_send(_FrameType.SEND_NAMED, content, payload_bytes, name_bytes, flush)
 
     def retire_name(self, name: str) -> None:
         """Make the group forget an open name. The result is a NameClosed or Refused event."""
@@ -678,7 +691,7 @@ class Member:
         An exception ends the connection, because a second call would repeat chunks.
         """
         prefix = _U64.pack(request_id)
-        content = memoryview(snapshot)  # Raises a TypeError before any chunk is queued.
+        content = memoryview(snapshot).cast("B")  # Raises a TypeError before any chunk is queued.
         try:
             for offset in range(0, len(content), _CHUNK_BYTES):
                 chunk = content[offset : offset + _CHUNK_BYTES]
@@ -711,9 +724,9 @@ class Member:
             raise NameNotOpenError(f"{name!r} has had no NameOpened event, or has been closed")
         return encoded_name
 
-    def _queue_name_request(self, frame_type: _FrameType, encoded_name: bytes) -> None:
+    def _queue_name_request(self, frame_type: _FrameType, encoded_name: bytes) -> int:
         name_bytes = _NAME_OVERHEAD_BYTES + len(encoded_name) - _U32.size
-        self._queue_send(frame_type, encoded_name, 0, name_bytes, True)
+        return self._queue_send(frame_type, encoded_name, 0, name_bytes, True)
 
     def _queue_send(
         self,
@@ -802,12 +815,18 @@ class Member:
                 opened = NameOpened(fields.read_string(), fields.read_u64())
                 self._open_names[opened.name] = _encode_string(opened.name)
                 self._has_opened_name = True
+                self._owned_names.add(opened.name)
+                self._opening_sequences.pop(opened.name, None)
                 return opened
             case _FrameType.NAME_ACCEPTED:
                 return NameAccepted(fields.read_string(), fields.read_u64())
             case _FrameType.NAME_CLOSED:
                 name, number, is_known = fields.read_string(), fields.read_u64(), fields.read_bool()
                 self._open_names.pop(name, None)
+                if name in self._owned_names:
+                    self._owned_names.remove(name)
+                else:
+                    self._opening_sequences.pop(name, None)
                 reason, detail = fields.read_string(), fields.read_string()
                 return NameClosed(name, number, is_known, reason, detail)
             case _FrameType.RESTORE_END:

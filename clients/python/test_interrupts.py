@@ -1,5 +1,6 @@
 """Tests the client against a scripted daemon, which can block it at an exact byte."""
 
+import array
 import contextlib
 import itertools
 import linecache
@@ -217,6 +218,39 @@ class InterruptTest(unittest.TestCase):
 
                 self.assertEqual([body[-1:] for _, body in read_frames(daemon)], [b"b"])
             self.assertGreater(call_count, 5)
+
+    def test_opening_is_sent_again_only_after_its_answer(self):
+        member, daemon = self.connect_member()
+        daemon.setblocking(False)
+        name = struct.pack(">I7s", 7, b"gateway")
+        opened = encode_frame(FrameType.NAME_OPENED, name + bytes(8))
+        closed = encode_frame(FrameType.NAME_CLOSED, name + bytes(17))
+        refused = encode_frame(FrameType.REFUSED, struct.pack(">QI", 1, 0))
+        # The first closure ends the ownership, and the second answers the opening.
+        steps = (b"", [1]), (refused, [1]), (opened, [2]), (closed, []), (closed, [3])
+        for frame, expected_sequences in steps:
+            daemon.sendall(frame)
+            member.receive_event(0)
+
+            member.open_name("gateway")
+            member.open_name("gateway")
+
+            sequences = [int.from_bytes(body[:8]) for _, body in read_frames(daemon)]
+            self.assertEqual(sequences, expected_sequences)
+
+    def test_array_is_measured_in_bytes(self):
+        member, daemon = self.connect_member()
+        daemon.sendall(encode_frame(FrameType.NAME_OPENED, struct.pack(">I7sQ", 7, b"gateway", 0)))
+        member.receive_event()
+        frames = self.executor.submit(read_frames, daemon)
+        doubles = array.array("d", bytes(2 << 20))
+
+        member.send_snapshot(1, doubles)
+        with self.assertRaisesRegex(ValueError, "payload has 2097152 bytes"):
+            member.send_named("gateway", 1, doubles)
+
+        member.leave_group()
+        self.assertEqual([len(body) - 8 for _, body in frames.result()], [256 << 10] * 8 + [0])
 
     def test_interrupt_at_any_line_of_a_receive_skips_no_message(self):
         for line_count in itertools.count():

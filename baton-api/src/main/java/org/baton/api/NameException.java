@@ -18,7 +18,12 @@ public final class NameException extends IllegalStateException {
     /** See {@link Refusal#NOT_JOINED}. Repeat the call. */
     NOT_JOINED,
     /** The member leaves or has terminated. The call may have taken effect before that. */
-    TERMINATED
+    TERMINATED,
+    /**
+     * The name has a newer owner, and the member lagged so far that it cannot tell whether the
+     * retirement took effect before that.
+     */
+    UNKNOWN
   }
 
   private final Reason reason;

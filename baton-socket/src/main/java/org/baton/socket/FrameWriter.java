@@ -6,8 +6,11 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntSupplier;
 import org.baton.api.Message;
 
 /**
@@ -28,17 +31,22 @@ final class FrameWriter {
   /** Holds the 1,024 unanswered requests that a client may have. */
   private static final int MAX_QUEUED_REPLY_BYTES = 512 << 10;
 
+  /** Holds the answers and the closures of the 32,768 unanswered openings that it may have. */
+  private static final int MAX_QUEUED_OWNERSHIP_BYTES = 16 << 20;
+
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition notEmpty = lock.newCondition();
   private final Condition notFull = lock.newCondition();
 
   private final int version;
+  private final Map<String, Long> unreportedNumbersByName = new LinkedHashMap<>();
   private String senderName = "";
   private byte[] senderNameBytes = {};
   private FrameBuilder queued = new FrameBuilder();
   private FrameBuilder batch = new FrameBuilder();
   private int unwrittenBatchBytes;
   private int queuedReplyBytes;
+  private int queuedOwnershipBytes;
   private volatile long acceptedSequence;
   private long reportedSequence;
   private boolean ended;
@@ -101,11 +109,20 @@ final class FrameWriter {
   }
 
   void requireReplyCapacity() throws ProtocolException {
+    requireCapacity("replies", () -> queuedReplyBytes, MAX_QUEUED_REPLY_BYTES);
+  }
+
+  void requireOpeningCapacity() throws ProtocolException {
+    requireCapacity("results of openings", () -> queuedOwnershipBytes, MAX_QUEUED_OWNERSHIP_BYTES);
+  }
+
+  private void requireCapacity(String frames, IntSupplier queuedBytes, int maxBytes)
+      throws ProtocolException {
     lock.lock();
     try {
-      if (queuedReplyBytes > MAX_QUEUED_REPLY_BYTES) {
+      if (queuedBytes.getAsInt() > maxBytes) {
         throw new ProtocolException(
-            "unread replies exceed the limit of " + MAX_QUEUED_REPLY_BYTES + " bytes");
+            "unread " + frames + " exceed the limit of " + maxBytes + " bytes");
       }
     } finally {
       lock.unlock();
@@ -121,6 +138,26 @@ final class FrameWriter {
             queued.addFrames(result);
           }
         });
+  }
+
+  /** Adds the start or the end of an ownership of {@code name}, behind its accepted numbers. */
+  void addOwnershipChange(String name, FrameBuilder change) {
+    updateQueue(
+        () -> {
+          if (!ended) {
+            Long number = unreportedNumbersByName.remove(name);
+            if (number != null) {
+              queueAcceptedNumber(name, number);
+            }
+            queuedOwnershipBytes += change.getByteCount();
+            queued.addFrames(change);
+          }
+        });
+  }
+
+  /** The next batch has one {@link FrameType#NAME_ACCEPTED} for the last {@code number}. */
+  void reportAcceptedNumber(String name, long number) {
+    updateQueue(() -> unreportedNumbersByName.put(name, number));
   }
 
   /** The next batch ends with one {@link FrameType#ACCEPTED} for the highest {@code sequence}. */
@@ -192,7 +229,10 @@ final class FrameWriter {
   private ByteBuffer takeBatch() {
     lock.lock();
     try {
-      while (!ended && queued.getByteCount() == 0 && reportedSequence == acceptedSequence) {
+      while (!ended
+          && queued.getByteCount() == 0
+          && reportedSequence == acceptedSequence
+          && unreportedNumbersByName.isEmpty()) {
         notEmpty.awaitUninterruptibly();
       }
       queueAccepted();
@@ -201,6 +241,7 @@ final class FrameWriter {
       queued = written;
       queued.clear();
       queuedReplyBytes = 0;
+      queuedOwnershipBytes = 0;
       unwrittenBatchBytes = batch.getByteCount();
       return batch.toBuffer();
     } finally {
@@ -209,10 +250,21 @@ final class FrameWriter {
   }
 
   private void queueAccepted() {
-    if (!ended && reportedSequence < acceptedSequence) {
+    if (ended) {
+      return;
+    }
+    if (!unreportedNumbersByName.isEmpty()) {
+      unreportedNumbersByName.forEach(this::queueAcceptedNumber);
+      unreportedNumbersByName.clear();
+    }
+    if (reportedSequence < acceptedSequence) {
       reportedSequence = acceptedSequence;
       queued.startFrame(FrameType.ACCEPTED).putLong(reportedSequence);
     }
+  }
+
+  private void queueAcceptedNumber(String name, long number) {
+    queued.startFrame(FrameType.NAME_ACCEPTED).putString(name).putLong(number);
   }
 
   /** Returns false if the output has ended. */

@@ -8,7 +8,6 @@ import org.baton.api.NamedSender;
 import org.baton.api.Refusal;
 import org.baton.core.member.send.OwnedName;
 import org.baton.core.member.send.PipelinedSender;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Handles the frames that take one of the member's sequence numbers.
@@ -17,12 +16,17 @@ import org.jspecify.annotations.Nullable;
  * overtake the refused message, and would get other ids than the client has recorded.
  */
 final class SendRequests {
+  private record Ownership(OwnedName name, NameReporter reporter) {
+    boolean wasOpened() {
+      return reporter.isAnswered() && name.wasOpened();
+    }
+  }
+
   private final PipelinedSender sender;
   private final FrameWriter output;
-  private final OwnedName.Listener reporter = new NameReporter();
 
-  /** Includes closed names, because the client may not know of that yet. */
-  private final Map<String, OwnedName> names = new HashMap<>();
+  /** The last opening of each name, even a closed one: the client may not know of that yet. */
+  private final Map<String, Ownership> ownerships = new HashMap<>();
 
   private long nextSequence = 1;
 
@@ -43,18 +47,19 @@ final class SendRequests {
   void onNamedSend(Frame frame) throws ProtocolException {
     boolean isNext = readSequence(frame);
     long number = frame.getLong();
-    OwnedName name = findOpenedName(frame.getString());
+    Ownership ownership = ownerships.get(frame.getString());
     if (number < 1) {
       throw new ProtocolException(
           "SEND_NAMED has number %s, expected 1 to %d"
               .formatted(Long.toUnsignedString(number), Long.MAX_VALUE));
     }
-    if (name == null) {
+    if (ownership == null) {
       refuseUnopenedName(isNext);
-    } else if (isNext) {
-      recordResult(sender.offer(name, number, frame.body()));
+    } else if (isNext && ownership.wasOpened()) {
+      recordResult(sender.offer(ownership.name(), number, frame.body()));
     } else {
-      name.recordRefused(number);
+      ownership.name().recordRefused(number);
+      refuseUnopenedName(isNext);
     }
   }
 
@@ -65,19 +70,24 @@ final class SendRequests {
     if (!isNext) {
       return;
     }
+    output.requireOpeningCapacity();
+    Ownership previous = ownerships.get(text);
+    var reporter =
+        previous == null ? new NameReporter(output) : previous.reporter().createSuccessor();
     try {
       OwnedName name = sender.createName(text, reporter);
       if (recordResult(sender.openName(name))) {
-        names.put(text, name);
+        reporter.replacePredecessor();
+        ownerships.put(text, new Ownership(name, reporter));
       }
-      if (names.size() > 2 * NamedSender.MAX_NAME_COUNT) {
-        names.values().removeIf(OwnedName::isFenced);
+      if (ownerships.size() > 2 * NamedSender.MAX_NAME_COUNT) {
+        ownerships.values().removeIf(ownership -> ownership.name().isFenced());
       }
     } catch (IllegalArgumentException _) {
       refuse("INVALID_NAME");
     } catch (NameException e) {
       if (e.getReason() == NameException.Reason.LEVEL_TOO_LOW) {
-        output.addReply(encodeClosure(text, 0, true, e));
+        output.addReply(NameReporter.encodeClosure(text, 0, true, e));
       }
       refuse(e.getReason().name());
     }
@@ -85,18 +95,18 @@ final class SendRequests {
 
   void onRetireName(Frame frame) throws ProtocolException {
     boolean isNext = readSequence(frame);
-    OwnedName name = findOpenedName(frame.getString());
+    Ownership ownership = ownerships.get(frame.getString());
     frame.requireEnd();
-    if (name == null) {
+    if (ownership == null || !ownership.wasOpened()) {
       refuseUnopenedName(isNext);
     } else if (isNext) {
-      recordResult(sender.retireName(name));
+      recordResult(sender.retireName(ownership.name()));
     }
   }
 
   void onDiscardRefused(Frame frame) throws ProtocolException {
     frame.requireEnd();
-    names.values().forEach(OwnedName::discardRefused);
+    ownerships.values().forEach(ownership -> ownership.name().discardRefused());
   }
 
   /** Returns false if {@code frame} is pipelined behind a refused one. */
@@ -107,11 +117,6 @@ final class SendRequests {
           frame.type() + " has sequence " + sequence + ", expected " + nextSequence);
     }
     return sequence == nextSequence;
-  }
-
-  private @Nullable OwnedName findOpenedName(String text) {
-    OwnedName name = names.get(text);
-    return name != null && name.wasOpened() ? name : null;
   }
 
   private void refuseUnopenedName(boolean isNext) throws ProtocolException {
@@ -134,38 +139,5 @@ final class SendRequests {
   private void refuse(String reason) throws ProtocolException {
     refused = true;
     output.addReply(new FrameBuilder(FrameType.REFUSED).putLong(nextSequence).putString(reason));
-  }
-
-  private static FrameBuilder encodeClosure(
-      String name, long acceptedNumber, boolean isEndKnown, @Nullable NameException failure) {
-    return new FrameBuilder(FrameType.NAME_CLOSED)
-        .putString(name)
-        .putLong(acceptedNumber)
-        .putBoolean(isEndKnown)
-        .putString(failure == null ? "RETIRED" : failure.getReason().name())
-        .putString(failure == null ? "" : String.valueOf(failure.getMessage()));
-  }
-
-  private final class NameReporter implements OwnedName.Listener {
-    @Override
-    public void onOpened(OwnedName name) {
-      reportNumber(FrameType.NAME_OPENED, name);
-    }
-
-    @Override
-    public void onAccepted(OwnedName name) {
-      reportNumber(FrameType.NAME_ACCEPTED, name);
-    }
-
-    @Override
-    public void onClosed(OwnedName name, @Nullable NameException failure) {
-      output.addResult(
-          encodeClosure(name.getName(), name.getAcceptedNumber(), name.isEndKnown(), failure));
-    }
-
-    private void reportNumber(FrameType type, OwnedName name) {
-      output.addResult(
-          new FrameBuilder(type).putString(name.getName()).putLong(name.getAcceptedNumber()));
-    }
   }
 }

@@ -17,20 +17,23 @@ final class NumberGuard {
     return lastNumber;
   }
 
-  /** Called before the first send, on any thread. */
+  /** Called before the first send, on any thread. Refusals can precede it. */
   void setOpenedNumber(long number) {
     lastNumber = number;
   }
 
   boolean isOutOfOrder(long number) {
-    return number > lastNumber ? number > refused.getFirst() : skipped.contains(number);
+    long last = lastNumber;
+    refused.removeUpTo(last);
+    return number > last ? number > refused.getFirst() : skipped.contains(number);
   }
 
   void recordRefused(long number) {
     if (number > lastNumber && !refused.contains(number)) {
       refused.addRange(number, number);
       if (refused.getRangeCount() > MAX_REFUSED_RANGES) {
-        refused.mergeLastRanges();
+        // The highest range remains, so that no new number passes the refused ones.
+        refused.removeSecondLastRange();
       }
     }
   }
@@ -39,7 +42,6 @@ final class NumberGuard {
   void recordSent(long number) {
     long expectedNumber = lastNumber + 1;
     lastNumber = number;
-    refused.removeFirst(number);
     if (number > expectedNumber) {
       skipped.addRange(expectedNumber, number - 1);
       if (skipped.getRangeCount() > MAX_SKIPPED_RANGES) {

@@ -28,9 +28,8 @@ final class NumberRanges {
         before != null && before.getValue() == first - 1 ? before.getKey() : first, last);
   }
 
-  /** Removes {@code number} if it is the lowest. */
-  void removeFirst(long number) {
-    if (!lastByFirst.isEmpty() && getFirst() == number) {
+  void removeUpTo(long number) {
+    while (!lastByFirst.isEmpty() && getFirst() <= number) {
       long last = lastByFirst.pollFirstEntry().getValue();
       if (last > number) {
         lastByFirst.put(number + 1, last);
@@ -42,10 +41,8 @@ final class NumberRanges {
     lastByFirst.pollFirstEntry();
   }
 
-  /** Adds the numbers between the last two ranges. */
-  void mergeLastRanges() {
-    long last = lastByFirst.pollLastEntry().getValue();
-    lastByFirst.put(lastByFirst.lastKey(), last);
+  void removeSecondLastRange() {
+    lastByFirst.remove(lastByFirst.lowerKey(lastByFirst.lastKey()));
   }
 
   void clear() {

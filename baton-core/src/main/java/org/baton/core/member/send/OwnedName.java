@@ -42,7 +42,9 @@ public final class OwnedName implements NamedSender {
     OPEN,
     FENCED,
     RETIRED,
-    OVER_LIMIT
+    OVER_LIMIT,
+    /** A gap hides whether the retirement has preceded the next owner's opening. */
+    MAYBE_RETIRED
   }
 
   private final SendQueue queue;
@@ -126,7 +128,7 @@ public final class OwnedName implements NamedSender {
     guard.discardRefused();
   }
 
-  /** The send of {@code number} was discarded behind a refused one. */
+  /** The send of {@code number} was refused without a call of {@link #enqueueMessage}. */
   public synchronized void recordRefused(long number) {
     guard.recordRefused(number);
   }
@@ -199,7 +201,7 @@ public final class OwnedName implements NamedSender {
     NameOwner owner = table.findOwner(name);
     boolean isOwn = owner != null && owner.memberId() == memberId && owner.requestId() == requestId;
     if (phase == Phase.OPENING) {
-      mayBeOvertaken = owner != null || (isAfterGap && !table.isFull());
+      mayBeOvertaken = owner != null || ((mayBeOvertaken || isAfterGap) && !table.isFull());
       if (owner != null && isOwn) {
         guard.setOpenedNumber(owner.openedNumber());
         acceptedNumber = owner.openedNumber();
@@ -214,8 +216,12 @@ public final class OwnedName implements NamedSender {
     } else if (!isAfterGap) {
       // Another owner's opening would have been in an earlier slot than its other requests.
       closeAt(guard.getLastNumber(), Phase.RETIRED);
+    } else if (!isRetiring) {
+      close(Phase.FENCED);
     } else {
-      close(owner == null && isRetiring ? Phase.RETIRED : Phase.FENCED);
+      // Without a retirement, a later writer would have raised the number above the accepted one.
+      boolean isForgotten = owner == null || owner.openedNumber() <= acceptedNumber;
+      close(isForgotten ? Phase.RETIRED : Phase.MAYBE_RETIRED);
     }
   }
 
@@ -251,6 +257,10 @@ public final class OwnedName implements NamedSender {
   private NameException describeFailure() {
     return switch (phase) {
       case FENCED -> new NameException(Reason.FENCED, "'" + name + "' has a newer owner");
+      case MAYBE_RETIRED ->
+          new NameException(
+              Reason.UNKNOWN,
+              "'" + name + "' has a newer owner, and may have been retired before its opening");
       case OVER_LIMIT ->
           new NameException(
               Reason.TOO_MANY_NAMES,
