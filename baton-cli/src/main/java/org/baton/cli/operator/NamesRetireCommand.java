@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
     },
     exitCodeList = {
       "0:The name is retired.",
-      "1:The name is unknown, the member refused, or it has no majority. Nothing changed.",
+      "1:The name is unknown or has a newer owner, or the member refused. Nothing changed.",
       AdminCommand.EXIT_BAD_INPUT_HELP,
       AdminCommand.EXIT_UNREACHABLE_HELP,
       "4:The retirement was not confirmed, and the owner may be fenced. See 'baton names list'."

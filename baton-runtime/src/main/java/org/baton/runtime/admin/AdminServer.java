@@ -162,11 +162,7 @@ public final class AdminServer implements Consumer<AdminConnection> {
     }
     LOGGER.warn("The sender name {} is retired by {}", name, getOperator(connection));
     return awaitReply(
-        member
-            .openSender(name)
-            .thenCompose(sender -> sender.retire().thenApply(_ -> sender.getAcceptedNumber())),
-        AdminMessage.NameRetired::new,
-        connection);
+        NameRetirement.retireName(member.openSender(name)), Function.identity(), connection);
   }
 
   /** The interval and the tap's capacity bound the bytes per second that the member copies. */
