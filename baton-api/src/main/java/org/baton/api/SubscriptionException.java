@@ -21,7 +21,13 @@ public final class SubscriptionException extends RuntimeException {
     /** The group is memory-only, or below feature level 2. */
     UNSUPPORTED,
     /** A callback has thrown the cause of this exception, or an internal check has failed. */
-    FAILED
+    FAILED,
+    /**
+     * The history from before a restart may be retained, but no member serves it, for example
+     * because its holder is down. The index is the next one that is served.
+     */
+    @SinceLevel(3)
+    HISTORY_UNAVAILABLE
   }
 
   private final Reason reason;

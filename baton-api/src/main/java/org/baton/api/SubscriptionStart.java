@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 /** Where a subscription starts in the group's sequence. */
 public sealed interface SubscriptionStart {
-  /** Starts with the oldest message that an archive retains. */
+  /** Starts with the oldest message from which the archives retain the history without a gap. */
   record Oldest() implements SubscriptionStart {}
 
   /** Starts after what is durable when the first archive answers. */

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.baton.api.Subscription;
+import org.baton.api.SubscriptionStart;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedSubscriber;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.NodeDisk;
+import org.baton.simulator.platform.SeededRandom;
 import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +51,47 @@ class LaggingSubscribersTest {
       failure = "\\[subscribers that lag by over 1 s\\] Expecting empty but was: .*")
   void fourSubscribersCatchUp() {
     assertCatchesUp(4, DISK_LATENCY);
+  }
+
+  @Test
+  void nearSubscriberFollowsAStreamOf15MegabytesPerSecond() {
+    assertFollowsStream(Duration.ZERO);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "O56: a subscriber gets one batch of 2 MiB in each round trip",
+      failure = "\\[lag in messages\\] Expecting actual: \\d+L to be less than: 150L")
+  void distantSubscriberFollowsAStreamOf15MegabytesPerSecond() {
+    assertFollowsStream(Duration.ofMillis(200));
+  }
+
+  /** The subscriber's link has no limit. After 6 s, its lag must be below 1 s. */
+  private static void assertFollowsStream(Duration roundTripTime) {
+    int messagesPerSecond = 150;
+    var lagMessageCount = new AtomicLong();
+    RestartScripts.runScript(
+        ClusterSettings.of(2)
+            .withBuffers(32 << 20, 512 << 20)
+            .withArchive(new ClusterSettings.Archive(1, 256 << 20)),
+        cluster -> {
+          cluster.getWorkload().stop();
+          cluster.getReaders().setRoundTripTime(roundTripTime);
+          Subscription subscription =
+              cluster.getReaders().subscribe(cluster.listActive(), SubscriptionStart.live());
+          cluster.await(subscription.whenStarted());
+          SeededRandom random = cluster.getWorld().splitRandom();
+          for (int i = 0; i < 6 * messagesPerSecond; i++) {
+            cluster.listActive().getFirst().send(random.nextBytes(100_000));
+            cluster.runFor(Duration.ofSeconds(1).dividedBy(messagesPerSecond));
+          }
+          // A subscriber that has failed or stalled would be another bug.
+          long consumedIndex = subscription.getStatus().consumedIndex();
+          assertThat(consumedIndex).isGreaterThan(2L * messagesPerSecond);
+          lagMessageCount.set(getDeliveredIndex(cluster) - consumedIndex);
+          subscription.close();
+        });
+    assertThat(lagMessageCount.get()).as("lag in messages").isLessThan(messagesPerSecond);
   }
 
   /** Asserts the lags only after the run has passed all of its other checks. */

@@ -1,5 +1,7 @@
 package org.baton.subscriber;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,6 +32,7 @@ final class SourceSearch {
   private final RandomGenerator random;
   private final Set<String> askedAddresses = new HashSet<>();
   private final Map<String, SubscriptionException> failures = new LinkedHashMap<>();
+  private final Map<String, String> unavailabilities = new LinkedHashMap<>();
   private final Set<String> referredAddresses = new LinkedHashSet<>();
   private Sources sources = new Sources(List.of(), List.of());
 
@@ -58,6 +61,7 @@ final class SourceSearch {
   void startRound() {
     askedAddresses.clear();
     failures.clear();
+    unavailabilities.clear();
   }
 
   /** The member at {@code address} is not asked again in this round. */
@@ -75,6 +79,29 @@ final class SourceSearch {
     if (!FOREIGN_REASONS.contains(failure.getReason())) {
       setSources(named);
     }
+  }
+
+  /** See {@link SubscriptionMessage.Failure#unavailability}. Follows {@link #recordFailure}. */
+  void recordUnavailability(String address, String detail) {
+    if (!detail.isEmpty()) {
+      unavailabilities.put(address, detail);
+    }
+  }
+
+  /** Returns {@code common}, unless the messages that it reports as trimmed may be retained. */
+  SubscriptionException applyUnavailability(SubscriptionException common) {
+    for (var entry : unavailabilities.entrySet()) {
+      if (common.getReason() == Reason.HISTORY_TRIMMED
+          && common.getIndex() > 0
+          && requireNonNull(failures.get(entry.getKey())).getIndex() == common.getIndex()) {
+        return new SubscriptionException(
+            Reason.HISTORY_UNAVAILABLE,
+            common.getIndex(),
+            "the messages before index %d precede a restart and may be retained, but %s"
+                .formatted(common.getIndex(), entry.getValue()));
+      }
+    }
+    return common;
   }
 
   /** Is empty at the end of the round. The random order spreads subscribers over the archives. */

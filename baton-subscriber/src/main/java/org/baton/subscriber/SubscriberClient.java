@@ -62,6 +62,10 @@ public final class SubscriberClient implements Subscription {
   private final Backoff backoff = new Backoff(TIMING.getGracePeriodNanos());
   private final boolean startsAtOldest;
   private HistoryCursor cursor;
+
+  /** See {@link Fetch#searchIndex}. It descends from the end, because old history may have gaps. */
+  private long searchIndex;
+
   private @Nullable Attempt attempt;
   private boolean started;
   private boolean finished;
@@ -86,6 +90,7 @@ public final class SubscriberClient implements Subscription {
     search = new SourceSearch(config.seeds(), environment.random());
     delivery = new SubscriberDelivery(application, environment.deliveryExecutor());
     startsAtOldest = start instanceof SubscriptionStart.Oldest;
+    searchIndex = startsAtOldest ? Long.MAX_VALUE : 0;
     cursor =
         switch (start) {
           case SubscriptionStart.Oldest() -> HistoryCursor.atIndex(1);
@@ -161,15 +166,20 @@ public final class SubscriberClient implements Subscription {
   }
 
   private void endRound() {
-    SubscriptionException failure = search.findCommonFailure().orElse(null);
+    SubscriptionException failure =
+        search.findCommonFailure().map(search::applyUnavailability).orElse(null);
     Reason reason = failure == null ? null : failure.getReason();
     long nowNanos = scheduler.nanoTime();
     if (reason != null && reason != failureReason) {
       failureReason = reason;
       failureNanos = nowNanos;
     }
-    if (failure != null && isBeforeOldest(failure)) {
+    if (failure != null && lowersSearchIndex(failure)) {
+      searchIndex = failure.getIndex();
+      failureReason = null;
+    } else if (failure != null && isBeforeOldest(failure)) {
       cursor = HistoryCursor.atIndex(failure.getIndex());
+      searchIndex = 0;
       failureReason = null;
     } else if (failure != null && nowNanos - failureNanos >= getConfirmationNanos(failure)) {
       finish(failure);
@@ -179,6 +189,13 @@ public final class SubscriberClient implements Subscription {
     }
     search.startRound();
     scheduler.schedule(backoff.recordAttempt(MIN_RETRY_DELAY_NANOS), this::askNextMember);
+  }
+
+  private boolean lowersSearchIndex(SubscriptionException failure) {
+    return (failure.getReason() == Reason.HISTORY_TRIMMED
+            || failure.getReason() == Reason.HISTORY_UNAVAILABLE)
+        && failure.getIndex() > 0
+        && failure.getIndex() < searchIndex;
   }
 
   private boolean isBeforeOldest(SubscriptionException failure) {
@@ -196,6 +213,8 @@ public final class SubscriberClient implements Subscription {
     return switch (failure.getReason()) {
       case HISTORY_TRIMMED ->
           started ? TIMING.getProgressTimeoutNanos() : TIMING.toleratedPauseNanos();
+      case HISTORY_UNAVAILABLE ->
+          started ? TIMING.getProgressTimeoutNanos() : TIMING.removalDeadlineNanos();
       case REFUSED, UNSUPPORTED -> started ? TIMING.getProgressTimeoutNanos() : 0;
       default -> TIMING.toleratedPauseNanos();
     };
@@ -210,10 +229,8 @@ public final class SubscriberClient implements Subscription {
         && current.awaitsReply
         && scheduler.nanoTime() - current.requestNanos > replyTimeoutNanos) {
       long timeoutMillis = replyTimeoutNanos / 1_000_000;
-      if (current.link != null) {
-        // A batch may need this long on the subscriber's link.
-        replyTimeoutNanos = Math.min(2 * replyTimeoutNanos, MAX_REPLY_TIMEOUT_NANOS);
-      }
+      // A batch, the handshakes, or the dead addresses of a name may need this long.
+      replyTimeoutNanos = Math.min(2 * replyTimeoutNanos, MAX_REPLY_TIMEOUT_NANOS);
       current.fail("no reply within " + timeoutMillis + " ms");
     }
     scheduler.schedule(SubscriberServer.HEARTBEAT_NANOS, this::checkTimeout);
@@ -255,7 +272,7 @@ public final class SubscriberClient implements Subscription {
         awaitsReply = true;
         requestNanos = scheduler.nanoTime();
         long consumedIndex = started ? delivery.getConsumedIndex() : cursor.position().index();
-        link.send(new Fetch(name, cursor, consumedIndex).encode());
+        link.send(new Fetch(name, cursor, consumedIndex, searchIndex).encode());
       }
     }
 
@@ -268,9 +285,15 @@ public final class SubscriberClient implements Subscription {
       try {
         switch (SubscriptionMessage.readFrom(frame)) {
           case Entries entries -> acceptEntries(entries, frame);
-          case Failure(var sources, Reason reason, long index, String detail) -> {
+          case Failure(
+                  var sources,
+                  Reason reason,
+                  long index,
+                  String detail,
+                  String unavailability) -> {
             search.recordFailure(
                 address, new SubscriptionException(reason, index, detail), sources);
+            search.recordUnavailability(address, unavailability);
             fail(detail);
           }
           case Unavailable(var sources, String detail) -> {
@@ -330,6 +353,7 @@ public final class SubscriberClient implements Subscription {
       }
       if (!started) {
         started = true;
+        searchIndex = 0;
         delivery.start(reply.range().cursor().position().index());
       }
     }

@@ -23,8 +23,10 @@ import org.baton.api.SubscriptionException.Reason;
 import org.baton.core.member.history.HistoryCursor;
 import org.baton.core.member.history.HistoryExtent;
 import org.baton.core.member.history.HistoryFeed;
+import org.baton.core.member.history.RetainedHistory;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Lineage;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.codec.MalformedMessageException;
@@ -55,6 +57,10 @@ public final class SubscriberServer {
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(5);
 
   private static final Sources NO_SOURCES = new Sources(List.of(), List.of());
+
+  private interface DiskRead {
+    void run() throws IOException;
+  }
 
   private final Peer self;
   private final HistoryFeed feed;
@@ -164,6 +170,7 @@ public final class SubscriberServer {
     private volatile boolean closed;
     private boolean isAnswered = true;
     private boolean isWaiting;
+    private boolean isSearching;
     private boolean isHeartbeatScheduled;
     private long fetchNanos;
 
@@ -187,6 +194,7 @@ public final class SubscriberServer {
           throw new MalformedMessageException("expected one request at a time");
         }
         lastFetch = fetch;
+        isSearching = fetch.searchIndex() > 0;
       } catch (MalformedMessageException e) {
         LOG.warn("{} disconnects a subscriber: {}", self, e.getMessage());
         closeLink();
@@ -234,9 +242,13 @@ public final class SubscriberServer {
       }
       try {
         var extent = new HistoryExtent(requireDurability(head.state()), head.end());
-        serveRange(fetch.cursor(), fetch.cursor().findRange(extent), head);
+        if (isSearching) {
+          enqueueRead(head, () -> searchOldest(head));
+        } else {
+          serveRange(fetch.cursor(), fetch.cursor().findRange(extent), head);
+        }
       } catch (SubscriptionException e) {
-        sendFailure(e, head);
+        sendFailure(new Failure(sources, e.getReason(), e.getIndex(), e.getDetail(), ""), head);
       } catch (IOException | RuntimeException e) {
         sendUnavailable(e.toString());
       }
@@ -267,10 +279,7 @@ public final class SubscriberServer {
       if (!range.isEmpty()) {
         List<ByteBuf> batch = feed.retainRecentEntries(range, MAX_BATCH_BYTES);
         if (batch.isEmpty()) {
-          diskReads.add(() -> readFromDisk(reply, head));
-          if (!isReadingDisk) {
-            startNextRead();
-          }
+          enqueueRead(head, () -> readFromDisk(reply, head));
         } else {
           sendEntries(reply, batch, memoryByteCount);
         }
@@ -311,11 +320,60 @@ public final class SubscriberServer {
       }
     }
 
-    /** Runs on the disk's executor. */
-    private void readFromDisk(Entries reply, HistoryFeed.Head head) {
-      if (closed) {
-        return;
+    /** Runs {@code read} on the disk's executor. */
+    private void enqueueRead(HistoryFeed.Head head, DiskRead read) {
+      diskReads.add(
+          () -> {
+            try {
+              if (!closed) {
+                read.run();
+              }
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
+              scheduler.schedule(0, () -> sendReadFailure(e, head));
+            }
+          });
+      if (!isReadingDisk) {
+        startNextRead();
       }
+    }
+
+    /** The group replaces an archive whose disk fails, but waits for no former one's repair. */
+    private void sendReadFailure(Throwable cause, HistoryFeed.Head head) {
+      String detail = "it cannot read its archive: " + cause;
+      if (cause instanceof IOException && !head.state().isArchiving(self.id())) {
+        long nextIndex = isSearching ? getSearchIndex(head) : 0;
+        Lineage lineage = head.state().durability().orElseThrow().record().lineage();
+        String unavailability =
+            lineage.mayFollowRestart(nextIndex) ? self + " cannot read its archive: " + cause : "";
+        sendFailure(
+            new Failure(sources, Reason.HISTORY_TRIMMED, nextIndex, detail, unavailability), head);
+      } else {
+        sendUnavailable(detail);
+      }
+    }
+
+    private long getSearchIndex(HistoryFeed.Head head) {
+      return Math.min(requireNonNull(lastFetch).searchIndex(), head.end().lastIndex() + 1);
+    }
+
+    /** See {@link Fetch#searchIndex}. Runs on the disk's executor. */
+    private void searchOldest(HistoryFeed.Head head) throws IOException {
+      RetainedHistory history = feed.getRetainedHistory(head.state());
+      long firstIndex = history.findContiguousStart(getSearchIndex(head));
+      if (firstIndex > 1) {
+        reportTrimmed("no archive retains index " + (firstIndex - 1), firstIndex, head);
+      } else {
+        scheduler.schedule(
+            0,
+            () -> {
+              isSearching = false;
+              serveFetch();
+            });
+      }
+    }
+
+    /** Runs on the disk's executor. */
+    private void readFromDisk(Entries reply, HistoryFeed.Head head) throws IOException {
       List<ByteBuf> batch = new ArrayList<>();
       try {
         batch.add(allocator.buffer(MAX_BATCH_BYTES / 4 * 5));
@@ -323,27 +381,30 @@ public final class SubscriberServer {
           List<ByteBuf> retained = List.of(batch.removeFirst());
           scheduler.schedule(0, () -> sendEntries(reply, retained, diskByteCount));
         } else {
-          SubscriptionException failure = describeMissingEntries(reply.range().cursor(), head);
-          scheduler.schedule(0, () -> sendFailure(failure, head));
+          HistoryCursor cursor = reply.range().cursor();
+          reportTrimmed(
+              "no archive retains what follows index " + cursor.position().index(),
+              feed.getRetainedHistory(head.state()).findSegmentAfter(cursor.getFirstIndex()),
+              head);
         }
-      } catch (IOException | RuntimeException | OutOfMemoryError e) {
-        scheduler.schedule(0, () -> sendUnavailable("it cannot read its archive: " + e));
       } finally {
         batch.forEach(ByteBuf::release);
       }
     }
 
-    private SubscriptionException describeMissingEntries(
-        HistoryCursor cursor, HistoryFeed.Head head) throws IOException {
-      long nextIndex =
-          feed.findSegmentAfter(
-              cursor.getFirstIndex(), head.state().durability().orElseThrow().record().lineage());
-      return new SubscriptionException(
-          Reason.HISTORY_TRIMMED,
-          nextIndex,
-          "no archive retains what follows index "
-              + cursor.position().index()
-              + (nextIndex == 0 ? "" : "; the history continues at index " + nextIndex));
+    /** Runs on the disk's executor. */
+    private void reportTrimmed(String cause, long nextIndex, HistoryFeed.Head head)
+        throws IOException {
+      String detail =
+          cause + (nextIndex == 0 ? "" : "; the history continues at index " + nextIndex);
+      String unavailability =
+          feed.getRetainedHistory(head.state()).describeUnavailability(nextIndex);
+      scheduler.schedule(
+          0,
+          () ->
+              sendFailure(
+                  new Failure(sources, Reason.HISTORY_TRIMMED, nextIndex, detail, unavailability),
+                  head));
     }
 
     private void sendEntries(Entries reply, List<ByteBuf> batch, AtomicLong counter) {
@@ -356,11 +417,9 @@ public final class SubscriberServer {
     }
 
     /** A member that the group has left behind proves nothing. */
-    private void sendFailure(SubscriptionException failure, HistoryFeed.Head head) {
+    private void sendFailure(Failure failure, HistoryFeed.Head head) {
       if (head.isCurrent()) {
-        sendReply(
-            new Failure(sources, failure.getReason(), failure.getIndex(), failure.getDetail()),
-            List.of());
+        sendReply(failure, List.of());
       } else {
         sendUnavailable("nothing becomes durable there");
       }

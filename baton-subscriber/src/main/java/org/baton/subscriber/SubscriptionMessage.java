@@ -19,7 +19,14 @@ import org.baton.spi.codec.Since;
 public sealed interface SubscriptionMessage {
   Codec<SubscriptionMessage> CODEC = Codec.of(SubscriptionMessage.class);
 
-  record Fetch(String name, HistoryCursor cursor, long consumedIndex)
+  /**
+   * A request for the entries that continue {@code cursor}.
+   *
+   * @param searchIndex 0, or the index from which the archives are known to have every message. A
+   *     member then continues the cursor only if it has all earlier ones. Otherwise it answers
+   *     {@code HISTORY_TRIMMED}, with the index down to which it extends that range
+   */
+  record Fetch(String name, HistoryCursor cursor, long consumedIndex, @Since(3) long searchIndex)
       implements SubscriptionMessage {
     public Fetch {
       SubscriberConfig.checkName(name);
@@ -33,8 +40,17 @@ public sealed interface SubscriptionMessage {
   record Entries(Sources sources, HistoryCursor.Range range, long durableIndex)
       implements SubscriptionMessage {}
 
-  /** This member cannot continue the cursor. Another may. */
-  record Failure(Sources sources, SubscriptionException.Reason reason, long index, String detail)
+  /**
+   * This member cannot continue the cursor. Another may.
+   *
+   * @param unavailability why the messages before {@code index} may still be retained, or empty
+   */
+  record Failure(
+      Sources sources,
+      SubscriptionException.Reason reason,
+      long index,
+      String detail,
+      @Since(3) String unavailability)
       implements SubscriptionMessage {}
 
   /** This member does not know whether the cursor can be continued. */

@@ -66,9 +66,10 @@ final class SubscriptionOutput {
       return AdminCommand.EXIT_FAILED;
     }
     console.printError(String.valueOf(failure.getMessage()));
-    return failure.getReason() == SubscriptionException.Reason.REFUSED
-        ? AdminCommand.EXIT_UNREACHABLE
-        : ExitCode.USAGE;
+    return switch (failure.getReason()) {
+      case REFUSED, HISTORY_UNAVAILABLE -> AdminCommand.EXIT_UNREACHABLE;
+      default -> ExitCode.USAGE;
+    };
   }
 
   private void printMessage(Message message) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.baton.api.Peer;
 import org.baton.spi.codec.Since;
 
 /**
@@ -21,6 +22,8 @@ import org.baton.spi.codec.Since;
  *     messages may have been delivered, so they stay readable
  * @param endSlots by generation number, the last archived slot that a restart recovered, or 0 if
  *     that generation made no callback. An archive's later events are not part of this history
+ * @param holderAddresses by address, the last earlier generation at whose end a member with that
+ *     address was a current or former archive member. No later archive copies that history
  */
 public record Lineage(
     List<Generation> generations,
@@ -28,11 +31,13 @@ public record Lineage(
     Map<Long, Long> recoveredIndexes,
     List<Long> legacyMemberIds,
     Map<Long, Long> forcedIndexes,
-    @Since(2) Map<Long, Long> endSlots) {
+    @Since(2) Map<Long, Long> endSlots,
+    @Since(3) Map<String, Long> holderAddresses) {
   public static final Lineage UNRECORDED =
-      new Lineage(List.of(), 0, Map.of(), List.of(), Map.of(), Map.of());
+      new Lineage(List.of(), 0, Map.of(), List.of(), Map.of(), Map.of(), Map.of());
 
-  private static final int MAX_GENERATION_COUNT = 32;
+  private static final int MAX_GENERATION_COUNT = 1024;
+  private static final int LEVEL_2_MAX_GENERATION_COUNT = 32;
 
   /** The end of a lineage. {@code voters} is empty if {@code generation} has a founder. */
   public record Head(Generation generation, long lastForcedNumber, MemberSample voters) {}
@@ -40,24 +45,66 @@ public record Lineage(
   /** Returns the lineage of a new group. */
   public static Lineage createFirst(long founderId) {
     return new Lineage(
-        List.of(new Generation(1, founderId)), 0, Map.of(), List.of(), Map.of(), Map.of());
+        List.of(new Generation(1, founderId)),
+        0,
+        Map.of(),
+        List.of(),
+        Map.of(),
+        Map.of(),
+        Map.of());
   }
 
   /** Returns the lineage of {@code child}, which has restored the history of {@code parent}. */
-  public Lineage addGeneration(Generation parent, Generation child, boolean forced) {
+  public Lineage addGeneration(Generation parent, Generation child, boolean forced, int level) {
+    int maxCount = level >= 3 ? MAX_GENERATION_COUNT : LEVEL_2_MAX_GENERATION_COUNT;
     List<Generation> next = new ArrayList<>(generations);
     next.removeIf(it -> it.number() >= parent.number());
     next.addAll(List.of(parent, child));
-    List<Generation> retained =
-        next.stream().skip(Math.max(next.size() - MAX_GENERATION_COUNT, 0)).toList();
+    List<Generation> retained = next.stream().skip(Math.max(next.size() - maxCount, 0)).toList();
     Generation oldest = retained.getFirst();
+    Map<String, Long> retainedHolders = new TreeMap<>(holderAddresses);
+    retainedHolders.values().removeIf(number -> number < oldest.number());
     return new Lineage(
         retained,
         forced ? child.number() : lastForcedNumber,
         new TreeMap<>(new TreeMap<>(recoveredIndexes).subMap(oldest.number(), parent.number())),
         oldest.hasFounder() ? List.of() : legacyMemberIds,
         new TreeMap<>(new TreeMap<>(forcedIndexes).subMap(oldest.number(), parent.number())),
-        new TreeMap<>(new TreeMap<>(endSlots).subMap(oldest.number(), parent.number())));
+        new TreeMap<>(new TreeMap<>(endSlots).subMap(oldest.number(), parent.number())),
+        retainedHolders);
+  }
+
+  /** Records that the directories of {@code holders} may have the history up to {@code parent}. */
+  public Lineage withHolders(Generation parent, List<Peer> holders) {
+    Map<String, Long> addresses = new TreeMap<>(holderAddresses);
+    holders.forEach(it -> addresses.put(it.address(), parent.number()));
+    return new Lineage(
+        generations,
+        lastForcedNumber,
+        recoveredIndexes,
+        legacyMemberIds,
+        forcedIndexes,
+        endSlots,
+        addresses);
+  }
+
+  /** Tells whether the message at {@code index} may be the first one after a restart. */
+  public boolean mayFollowRestart(long index) {
+    return index > 1
+        && (recoveredIndexes.containsValue(index - 1)
+            || forcedIndexes.containsValue(index - 1)
+            || (mayHaveExpiredGenerations()
+                && index <= findEndIndex(generations.getFirst()).orElse(0L)));
+  }
+
+  /** Tells whether {@code generation} may be an ancestor that no longer fits into the list. */
+  public boolean mayHaveExpired(Generation generation) {
+    return mayHaveExpiredGenerations() && generation.number() < generations.getFirst().number();
+  }
+
+  private boolean mayHaveExpiredGenerations() {
+    return generations.size() >= LEVEL_2_MAX_GENERATION_COUNT
+        && generations.getFirst().number() > 1;
   }
 
   /** Records that the history continues after {@code recoveredIndex} of {@code parent}. */
@@ -66,23 +113,47 @@ public record Lineage(
     indexes.put(parent.number(), recoveredIndex);
     return forced
         ? new Lineage(
-            generations, lastForcedNumber, recoveredIndexes, legacyMemberIds, indexes, endSlots)
+            generations,
+            lastForcedNumber,
+            recoveredIndexes,
+            legacyMemberIds,
+            indexes,
+            endSlots,
+            holderAddresses)
         : new Lineage(
-            generations, lastForcedNumber, indexes, legacyMemberIds, forcedIndexes, endSlots);
+            generations,
+            lastForcedNumber,
+            indexes,
+            legacyMemberIds,
+            forcedIndexes,
+            endSlots,
+            holderAddresses);
   }
 
   public Lineage withEndSlot(Generation parent, long endSlot) {
     Map<Long, Long> slots = new TreeMap<>(endSlots);
     slots.put(parent.number(), endSlot);
     return new Lineage(
-        generations, lastForcedNumber, recoveredIndexes, legacyMemberIds, forcedIndexes, slots);
+        generations,
+        lastForcedNumber,
+        recoveredIndexes,
+        legacyMemberIds,
+        forcedIndexes,
+        slots,
+        holderAddresses);
   }
 
   /** {@code memberIds} must include every voter since the founding. */
   public Lineage withLegacyMemberIds(List<Long> memberIds) {
     return legacyMemberIds.isEmpty() && hasLegacyGenerations()
         ? new Lineage(
-            generations, lastForcedNumber, recoveredIndexes, memberIds, forcedIndexes, endSlots)
+            generations,
+            lastForcedNumber,
+            recoveredIndexes,
+            memberIds,
+            forcedIndexes,
+            endSlots,
+            holderAddresses)
         : this;
   }
 
@@ -125,7 +196,7 @@ public record Lineage(
   public boolean mayContain(Generation generation) {
     boolean precedesList = generations.stream().allMatch(it -> it.number() > generation.number());
     return precedesList
-        ? generation.founderId() == 0 || generations.size() == MAX_GENERATION_COUNT
+        ? generation.founderId() == 0 || mayHaveExpiredGenerations()
         : generations.contains(generation);
   }
 

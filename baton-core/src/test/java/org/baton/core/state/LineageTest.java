@@ -2,12 +2,14 @@ package org.baton.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.baton.api.Peer;
 import org.junit.jupiter.api.Test;
 
 class LineageTest {
   private static final Generation FIRST = new Generation(1, 11);
   private static final Lineage THIRD =
-      Lineage.createFirst(11).addGeneration(FIRST, new Generation(3, 33), false);
+      Lineage.createFirst(11).addGeneration(FIRST, new Generation(3, 33), false, 2);
 
   @Test
   void containsOnlyItsAncestors() {
@@ -20,7 +22,7 @@ class LineageTest {
   @Test
   void acceptsTheGenerationsBeforeAnUpgrade() {
     Lineage upgraded =
-        Lineage.UNRECORDED.addGeneration(new Generation(3, 0), new Generation(4, 44), false);
+        Lineage.UNRECORDED.addGeneration(new Generation(3, 0), new Generation(4, 44), false, 2);
 
     assertThat(upgraded.mayContain(new Generation(1, 0))).isTrue();
     assertThat(upgraded.mayContain(FIRST)).isFalse();
@@ -32,7 +34,7 @@ class LineageTest {
     for (long number = 3; number < 100; number++) {
       lineage =
           lineage.addGeneration(
-              lineage.getGeneration(number), new Generation(number + 1, number), false);
+              lineage.getGeneration(number), new Generation(number + 1, number), false, 2);
     }
 
     assertThat(lineage.generations()).doesNotContain(FIRST);
@@ -40,11 +42,25 @@ class LineageTest {
   }
 
   @Test
+  void listsOver32GenerationsAndTheirHoldersFromLevel3() {
+    Lineage lineage = THIRD.withHolders(FIRST, List.of(new Peer(1, "first", "host", "host:1")));
+    for (long number = 3; number < 2000; number++) {
+      boolean listsFirst = number <= 1025;
+      assertThat(lineage.contains(FIRST)).isEqualTo(listsFirst);
+      assertThat(lineage.mayHaveExpired(FIRST)).isEqualTo(!listsFirst);
+      assertThat(lineage.holderAddresses()).hasSize(listsFirst ? 1 : 0);
+      lineage =
+          lineage.addGeneration(
+              lineage.getGeneration(number), new Generation(number + 1, number), false, 3);
+    }
+  }
+
+  @Test
   void forcedRestartOverridesADivergence() {
     Lineage.Head sibling = new Lineage.Head(new Generation(2, 22), 0, MemberSample.EMPTY);
 
     assertThat(THIRD.divergesFrom(sibling)).isTrue();
-    assertThat(THIRD.addGeneration(FIRST, new Generation(5000, 55), true).divergesFrom(sibling))
+    assertThat(THIRD.addGeneration(FIRST, new Generation(5000, 55), true, 2).divergesFrom(sibling))
         .isFalse();
   }
 }

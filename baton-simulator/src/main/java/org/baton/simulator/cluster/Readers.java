@@ -120,6 +120,11 @@ public final class Readers {
         .orElse(0);
   }
 
+  /** Adds {@code roundTripTime} to each connect and each request of a subscriber. */
+  public void setRoundTripTime(Duration roundTripTime) {
+    network.setExtraDelayNanos(roundTripTime.toNanos() / 2);
+  }
+
   /** Gives the last saved state to each member that starts from now on. */
   public void offerLastState() {
     nextCheckpoint = Optional.of(states.getLast());
@@ -241,7 +246,7 @@ public final class Readers {
 
   private boolean isExplained(SubscriptionException.Reason reason) {
     return switch (reason) {
-      case HISTORY_TRIMMED -> true;
+      case HISTORY_TRIMMED, HISTORY_UNAVAILABLE -> true;
       case HISTORY_ABANDONED -> mayAbandonHistory;
       case UNSUPPORTED -> cluster.getSettings().release().maxLevel() == Release.FIRST_LEVEL;
       default -> false;

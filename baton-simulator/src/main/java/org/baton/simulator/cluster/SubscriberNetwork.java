@@ -23,6 +23,7 @@ final class SubscriberNetwork {
   private final Cluster cluster;
   private final SeededRandom random;
   private final Map<SimulatedMember, SubscriberServer> servers = new HashMap<>();
+  private long extraDelayNanos;
 
   SubscriberNetwork(Cluster cluster, SeededRandom random) {
     this.cluster = cluster;
@@ -48,6 +49,10 @@ final class SubscriberNetwork {
   SubscriberLink.Connector createConnector(LongSupplier resumeNanos) {
     return (address, listener) ->
         cluster.schedule(drawDelayNanos(), () -> connect(address, listener, resumeNanos));
+  }
+
+  void setExtraDelayNanos(long value) {
+    extraDelayNanos = value;
   }
 
   long sumCounter(String name) {
@@ -89,7 +94,7 @@ final class SubscriberNetwork {
   }
 
   private long drawDelayNanos() {
-    return random.nextNanos(0.05, 5);
+    return extraDelayNanos + random.nextNanos(0.05, 5);
   }
 
   /** One direction of a connection, which has one frame in flight at most. */

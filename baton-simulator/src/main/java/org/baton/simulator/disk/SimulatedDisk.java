@@ -36,6 +36,7 @@ public final class SimulatedDisk implements Disk {
   private long interruptedOperation = Long.MAX_VALUE;
   private Runnable interruptListener = () -> {};
   private boolean failsSyncs;
+  private boolean failsReads;
   private int powerLossCount;
   private int openFileCount;
   private long lookupCount;
@@ -76,6 +77,11 @@ public final class SimulatedDisk implements Disk {
   /** Makes the syncs of files fail. As on Linux, their bytes stay readable until a power loss. */
   public void setFailsSyncs(boolean value) {
     failsSyncs = value;
+  }
+
+  /** Makes the reads of files fail. The directory can still be listed, as from a cache. */
+  public void setFailsReads(boolean value) {
+    failsReads = value;
   }
 
   /** Returns the number of changes and syncs so far. */
@@ -335,6 +341,9 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void read(long offset, ByteBuffer destination) throws IOException {
+      if (failsReads) {
+        throw new IOException("Input/output error");
+      }
       if (offset + destination.remaining() > getSize()) {
         throw new EOFException("the file ends at offset " + content.size);
       }

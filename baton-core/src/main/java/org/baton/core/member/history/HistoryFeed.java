@@ -14,10 +14,7 @@ import org.baton.api.Peer;
 import org.baton.core.member.send.BarrierSequence;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.GroupState;
-import org.baton.core.state.Lineage;
-import org.baton.core.storage.record.ArchiveCatalog;
 import org.baton.core.storage.record.LogEntry;
-import org.baton.core.storage.segment.Archive;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +79,10 @@ public final class HistoryFeed {
   /** Takes each durable slot. */
   public synchronized void append(ArchivePosition previous, LogEntry entry) {
     durableNanos = local.platform().nanoTime();
+    if (state != null) {
+      // The archive members also change in slots that make no state final.
+      state = entry.state();
+    }
     if (closed || durableNanos - keepEndNanos >= 0) {
       recentEntries.trimTo(0);
     } else if (entry.slot().isArchived()) {
@@ -204,27 +205,9 @@ public final class HistoryFeed {
             createRequest(range, maxBytes), new DataOutputStream(new ByteBufOutputStream(output)));
   }
 
-  /** Returns the first index after {@code index} at which a segment starts, or 0. Blocks. */
-  public long findSegmentAfter(long index, Lineage lineage) throws IOException {
-    long firstIndex = Long.MAX_VALUE;
-    var catalog = new ArchiveCatalog(local.platform().getDisk().orElseThrow());
-    for (Archive archive : catalog.listWithHistory()) {
-      var generation = ArchiveCatalog.getGeneration(archive);
-      long endIndex = lineage.findEndIndex(generation).orElse(Long.MAX_VALUE);
-      long minSlot =
-          archive
-              .findLastSegment(it -> it.lastIndex() < index)
-              .map(it -> it.slotIndex() + 1)
-              .orElse(0L);
-      ArchivePosition start = archive.findSegmentFrom(minSlot).orElse(null);
-      if (lineage.contains(generation)
-          && start != null
-          && start.lastIndex() >= index
-          && start.lastIndex() < endIndex) {
-        firstIndex = Math.min(firstIndex, start.lastIndex() + 1);
-      }
-    }
-    return firstIndex == Long.MAX_VALUE ? 0 : firstIndex;
+  /** Returns what this member's directory has of the history of {@code current}. */
+  public RetainedHistory getRetainedHistory(GroupState current) {
+    return new RetainedHistory(local.platform().getDisk().orElseThrow(), current);
   }
 
   private static HistoryRequest.Entries createRequest(HistoryCursor.Range range, int maxBytes) {

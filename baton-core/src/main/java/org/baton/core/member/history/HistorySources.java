@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -12,6 +13,7 @@ import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
+import org.baton.core.state.ViewRecord;
 
 /** Lists the members that may hold history, in the order in which this member asks them. */
 final class HistorySources {
@@ -53,7 +55,21 @@ final class HistorySources {
             .flatMap(List::stream)
             .map(Peer::address)
             .collect(Collectors.toSet());
-    return member -> addresses.contains(member.address());
+    Set<String> holderAddresses = durability.record().lineage().holderAddresses().keySet();
+    return member ->
+        addresses.contains(member.address()) || holderAddresses.contains(member.address());
+  }
+
+  /** Returns the addresses that may have history from before a restart, and have no member. */
+  static List<String> listAbsentHolders(GroupState state) {
+    ViewRecord record = state.durability().orElseThrow().record();
+    Set<String> addresses = new TreeSet<>(record.lineage().holderAddresses().keySet());
+    if (addresses.isEmpty()) {
+      // A restart below level 3 records no holders.
+      record.formerArchiveMembers().forEach(it -> addresses.add(it.address()));
+    }
+    state.membership().listMembers().forEach(it -> addresses.remove(it.address()));
+    return List.copyOf(addresses);
   }
 
   /**

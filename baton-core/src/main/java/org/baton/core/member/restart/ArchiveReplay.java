@@ -127,18 +127,28 @@ final class ArchiveReplay implements ReplayPort.Replay {
   private Lineage extendLineage(
       Peer founder, Restart restart, ViewRecord fenced, List<Departure> departures) {
     Generation parent = history.getGeneration();
+    int level = requireNonNull(lastState).getLevel();
     Lineage lineage =
         fenced
             .lineage()
             .addGeneration(
-                parent, new Generation(restart.generation(), founder.id()), restart.forced());
-    if (requireNonNull(lastState).membership().listsAllDepartures()) {
+                parent,
+                new Generation(restart.generation(), founder.id()),
+                restart.forced(),
+                level);
+    if (lastState.membership().listsAllDepartures()) {
       Stream<Long> departedIds = departures.stream().map(it -> it.member().id());
       lineage =
           lineage.withLegacyMemberIds(
               Stream.concat(fenced.listMemberIds().stream(), departedIds).distinct().toList());
     }
-    if (lastState.getLevel() >= 2) {
+    if (level >= 3) {
+      lineage =
+          lineage
+              .withHolders(parent, fenced.formerArchiveMembers())
+              .withHolders(parent, fenced.listArchiveMembers());
+    }
+    if (level >= 2) {
       // The restart notice is withheld until the first view, which is a generation's first
       // callback.
       boolean isEmpty = withheldSwaps.awaitsFirstView() || lastState.isProvisional();

@@ -28,7 +28,8 @@ class RestartStatusTableTest {
   void withoutTheRecordedGenerationTheNewerSnapshotIsPooled(
       long interruptedIndex, long expectedGeneration) {
     ViewRecord record =
-        createRecord(2, 1, List.of(), Lineage.createFirst(11).addGeneration(FIRST, SECOND, false));
+        createRecord(
+            2, 1, List.of(), Lineage.createFirst(11).addGeneration(FIRST, SECOND, false, 2));
     RestartStatusTable table = new RestartStatusTable(record);
     addDirectory(table, 1, record, createExtent(FIRST, 50));
     addDirectory(table, 2, record, createExtent(INTERRUPTED, interruptedIndex));

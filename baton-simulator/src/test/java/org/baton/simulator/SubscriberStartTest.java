@@ -1,0 +1,204 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.RestartScripts.awaitFullArchive;
+import static org.baton.simulator.RestartScripts.forceRestart;
+import static org.baton.simulator.RestartScripts.listArchiving;
+import static org.baton.simulator.RestartScripts.listOthers;
+import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.restart;
+import static org.baton.simulator.RestartScripts.restartAll;
+import static org.baton.simulator.RestartScripts.runScript;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.baton.api.Subscription;
+import org.baton.api.SubscriptionException;
+import org.baton.api.SubscriptionException.Reason;
+import org.baton.api.SubscriptionStart;
+import org.baton.core.platform.Release;
+import org.baton.core.state.Setting;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where a subscriber from {@code oldest} starts, and whether it does. */
+class SubscriberStartTest {
+  private static final Duration PERIOD = Duration.ofSeconds(3);
+  private static final Release LEVEL_2 = new Release("old", 1, 2);
+  private static final ClusterSettings TWO_ARCHIVES =
+      ClusterSettings.of(5).withArchive(new ClusterSettings.Archive(2, 1 << 20));
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsAfterTheGapThatFollowsAFormerArchive(boolean failsReads) {
+    runScript(
+        ClusterSettings.of(4).withArchive(new ClusterSettings.Archive(3, 32 << 10, 256 << 10)),
+        cluster -> {
+          SimulatedMember former = listArchiving(cluster).getLast();
+          drainHost(cluster, former);
+          cluster.runFor(Duration.ofSeconds(30));
+          cluster.getWorkload().stop();
+          cluster.runFor(PERIOD);
+          cluster.getDirectories().getFiles(former).setFailsReads(failsReads);
+
+          assertThat(readFromOldest(cluster)).isGreaterThan(1);
+
+          cluster.getDirectories().getFiles(former).setFailsReads(false);
+        });
+  }
+
+  @Test
+  void reportsAnAbsentHolderAfterAForcedRestartAndReadsFromItOnceItRuns() {
+    runScript(
+        TWO_ARCHIVES,
+        cluster -> {
+          SimulatedMember holder = forceRestartWithoutHolder(cluster);
+
+          SubscriptionException failure = awaitFailure(cluster);
+          assertThat(failure.getReason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+          assertThat(failure).hasMessageContaining(holder.getSelf().address());
+          assertThat(failure.getIndex()).isEqualTo(getLastIndex(cluster) + 1);
+
+          SimulatedMember returned = cluster.getFaults().restart(holder);
+          awaitCondition(cluster, returned::isActive, TIMEOUT);
+          cluster.runFor(PERIOD);
+          assertThat(returned.isArchiveMember()).isFalse();
+          assertThat(readFromOldest(cluster)).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void reportsThatAForcedRestartAtLevel2HasNotRecordedTheHolders() {
+    runScript(
+        TWO_ARCHIVES.withRelease(LEVEL_2),
+        cluster -> {
+          forceRestartWithoutHolder(cluster);
+
+          assertThat(awaitFailure(cluster).getReason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+        });
+  }
+
+  @Test
+  void readsTheFirstGenerationAfter32Restarts() {
+    runScript(
+        3,
+        cluster -> {
+          restart32Times(cluster);
+
+          assertThat(readFromOldest(cluster)).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void reportsAGenerationThatLevel2NoLongerLists() {
+    runScript(
+        RestartScripts.createSettings(3).withRelease(LEVEL_2),
+        cluster -> {
+          restart32Times(cluster);
+
+          assertThat(awaitFailure(cluster).getReason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+        });
+  }
+
+  @Test
+  void movesFromADrainedArchiveWithoutAViewChange() {
+    runScript(
+        ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(1, 1 << 20)),
+        cluster -> {
+          Subscription subscription = subscribeFromOldest(cluster);
+          cluster.await(subscription.whenStarted());
+
+          drainHost(cluster, listArchiving(cluster).getFirst());
+
+          assertThat(subscription.getStatus().source())
+              .contains(listArchiving(cluster).getFirst().getSelf().address());
+          subscription.close();
+        });
+  }
+
+  @Test
+  void startsAlthoughEachConnectTakes2Seconds() {
+    runScript(
+        3,
+        cluster -> {
+          cluster.getWorkload().stop();
+          cluster.runFor(PERIOD);
+          cluster.getReaders().setRoundTripTime(Duration.ofSeconds(2));
+
+          assertThat(readFromOldest(cluster)).isEqualTo(1);
+        });
+  }
+
+  /** Returns the crashed member whose directory is the last with the history before the restart. */
+  private static SimulatedMember forceRestartWithoutHolder(Cluster cluster) {
+    cluster.runFor(PERIOD);
+    cluster.getWorkload().stop();
+    cluster.runFor(PERIOD);
+    List<SimulatedMember> archives = listArchiving(cluster);
+    List<SimulatedMember> others = listOthers(cluster, archives);
+    losePower(cluster, cluster.listRunning());
+    SimulatedMember founder =
+        forceRestart(cluster, restart(cluster, List.of(archives.getLast(), others.getFirst())));
+    awaitCondition(cluster, founder::isActive, TIMEOUT);
+    restart(cluster, others.subList(1, others.size()));
+    awaitCondition(cluster, () -> cluster.listActive().size() == 4, TIMEOUT);
+    drainHost(cluster, founder);
+    cluster.getFaults().crash(founder, false);
+    cluster.runFor(PERIOD);
+    return archives.getFirst();
+  }
+
+  private static void restart32Times(Cluster cluster) {
+    cluster.getWorkload().stop();
+    cluster.runFor(PERIOD);
+    for (int i = 0; i < 32; i++) {
+      restartAll(cluster);
+    }
+  }
+
+  private static void drainHost(Cluster cluster, SimulatedMember member) {
+    assertThat(
+            SettingScripts.requestSetting(
+                cluster, member, new Setting.HostDrain(member.getSelf().host(), true)))
+        .isEmpty();
+    awaitCondition(cluster, () -> !listArchiving(cluster).contains(member), TIMEOUT);
+    awaitFullArchive(cluster);
+    cluster.runFor(PERIOD);
+  }
+
+  /** Reads up to the last message of an idle group, and returns the first index. */
+  private static long readFromOldest(Cluster cluster) {
+    Subscription subscription = subscribeFromOldest(cluster);
+    CompletableFuture<Long> firstIndex =
+        subscription.whenStarted().thenApply(_ -> subscription.getStatus().consumedIndex() + 1);
+    cluster.runUntil(
+        () -> subscription.getStatus().consumedIndex() == getLastIndex(cluster), TIMEOUT);
+    assertThat(subscription.getStatus().consumedIndex())
+        .as("%s", subscription.getStatus())
+        .isPositive()
+        .isEqualTo(getLastIndex(cluster));
+    subscription.close();
+    return firstIndex.resultNow();
+  }
+
+  private static SubscriptionException awaitFailure(Cluster cluster) {
+    CompletableFuture<Void> result = subscribeFromOldest(cluster).whenTerminated();
+    awaitCondition(cluster, "the failure of the subscriber", result::isDone, TIMEOUT);
+    return (SubscriptionException) result.exceptionNow();
+  }
+
+  private static Subscription subscribeFromOldest(Cluster cluster) {
+    return cluster.getReaders().subscribe(cluster.listActive(), SubscriptionStart.oldest());
+  }
+
+  private static long getLastIndex(Cluster cluster) {
+    return Scripts.getLeader(cluster).getApplication().getLastIndex();
+  }
+}
