@@ -144,6 +144,32 @@ final class DurabilityTest {
         });
   }
 
+  /** After a stop, two of the five disks could not store the next view. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoFailedDisksWithoutAnArchiveMakeEveryArchiveUnsafeToStop(boolean isHung) {
+    runScript(
+        ClusterSettings.of(5).withArchive(new ClusterSettings.Archive(3, 1 << 20)),
+        cluster -> {
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofSeconds(1));
+          SimulatedMember observer = cluster.listActive().getFirst();
+          assertThat(listSafeToStop(cluster, observer)).hasSize(3);
+
+          for (SimulatedMember member :
+              RestartScripts.listOthers(cluster, RestartScripts.listArchiving(cluster))) {
+            if (isHung) {
+              cluster.getFaults().hangDisk(member, FOREVER);
+            } else {
+              cluster.getFaults().failSyncs(member, FOREVER);
+            }
+          }
+          cluster.runFor(Duration.ofSeconds(36));
+
+          assertThat(listSafeToStop(cluster, observer)).isEmpty();
+        });
+  }
+
   /** Returns what {@code baton status} would show. */
   private static List<Peer> listSafeToStop(Cluster cluster, SimulatedMember observer) {
     Diagnostics diagnostics =

@@ -1,5 +1,6 @@
 package org.baton.core.member.archive;
 
+import org.baton.core.state.ArchivePosition;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** Brings this member's disk in line with the replicated {@link Durability}. */
 public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   /** The pauses between two passes. History has its own, because one can take many hours. */
+  private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(15);
   private static final long SCRUB_INTERVAL_NANOS = SECONDS.toNanos(10);
 
   private static final long HISTORY_SCRUB_INTERVAL_NANOS = SECONDS.toNanos(30);
@@ -54,6 +56,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   private final HeldEntryTransfer heldEntries;
   private final List<FileScrubber> scrubbers;
   private final Timer leaveTimer;
+  private final Timer probeTimer;
   private final Timer activityTimer;
   private final Timer retirementTimer;
   private boolean mayHaveArchives = true;
@@ -61,6 +64,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   private @Nullable DurabilityGate gate;
   private @Nullable Roster roster;
   private Set<String> keptJarHashes = Set.of();
+  private ArchivePosition probedPosition = ArchivePosition.ORIGIN;
   private boolean isArchiving;
   private boolean isRemoved;
 
@@ -113,6 +117,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
                     name -> HistoryFile.parseName(name).isPresent(),
                     HISTORY_SCRUB_INTERVAL_NANOS,
                     (_, _) -> {}));
+    this.probeTimer = new Timer(context, this::probeIdleDisk);
     this.leaveTimer = new Timer(context, this::terminateIfSynced);
     this.activityTimer = new Timer(context, this::publishActivity);
     this.retirementTimer = new Timer(context, this::retireFormerArchives);
@@ -171,6 +176,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     }
     if (gate == null) {
       scrubbers.forEach(FileScrubber::start);
+      state.durability().ifPresent(_ -> probeTimer.schedule(PROBE_INTERVAL_NANOS));
     }
     gate = node.getDurabilityGate();
     if (roster != newRoster) {
@@ -253,6 +259,18 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     } else {
       terminator.accept(requireNonNull(pendingLeave));
     }
+  }
+
+  /** The next view needs this disk, so its failure must be known before an operator stops a member. */
+  private void probeIdleDisk() {
+    if (isRemoved || pendingLeave != null) {
+      return;
+    }
+    if (reporter.getPosition().equals(probedPosition)) {
+      records.writeUnlessBusy();
+    }
+    probedPosition = reporter.getPosition();
+    probeTimer.schedule(PROBE_INTERVAL_NANOS);
   }
 
   private void repairFile(String name, IOException damage) {

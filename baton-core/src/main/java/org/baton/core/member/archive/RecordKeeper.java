@@ -1,5 +1,6 @@
 package org.baton.core.member.archive;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -198,8 +199,15 @@ public final class RecordKeeper {
   }
 
   private void writeIfChanged() {
+    if (failed || !Objects.equals(latest, synced)) {
+      writeUnlessBusy();
+    }
+  }
+
+  /** Also writes an unchanged record, so that {@link #hasFailed} covers an idle disk. */
+  void writeUnlessBusy() {
     MemberRecord record = latest;
-    if (record != null && (failed || !record.equals(synced)) && !queue.isBusy()) {
+    if (record != null && !queue.isBusy()) {
       boolean hasMarker = markedVersion != null;
       queue.run(() -> writeRecord(record, hasMarker), this::onWritten, this::onWriteFailed);
     }
