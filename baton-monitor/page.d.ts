@@ -5,7 +5,13 @@ interface PageState {
   time_millis: number;
   failure: string | null;
   unready_cause: string | null;
-  report: { member: Peer; version: string; status: MemberStatus; diagnostics: Diagnostics };
+  report: {
+    member: Peer;
+    version: string;
+    status: MemberStatus;
+    diagnostics: Diagnostics;
+    settings: { drained_hosts: string[] };
+  };
   samples: Sample[];
 }
 
@@ -14,6 +20,7 @@ interface MemberStatus {
   modules: ModuleSpec[];
   ordered_index: number;
   swaps: SwapRecord[];
+  departures: { member: Peer; voluntary: boolean; reason: string }[];
   archive: { members: Peer[]; durable_index: number };
 }
 
@@ -26,7 +33,12 @@ interface Diagnostics {
     accuser_count: number;
     age_millis: number;
   }[];
-  swap: { modules: ModuleSpec[]; phase: string } | null;
+  swap: {
+    modules: ModuleSpec[];
+    phase: string;
+    mode: "SWAP" | "DRY_RUN" | "ROLLBACK";
+    changed_names: string[];
+  } | null;
   modules: ModuleBindings[];
   events: GroupEvent[];
   latency: {
@@ -44,7 +56,8 @@ interface Peer {
 
 interface MemberSummary {
   member: Peer;
-  role: "LEADER" | "STANDBY" | "VOTER" | "DEMOTED" | "LEARNER";
+  /** Only the page sets DRAINED. */
+  role: "LEADER" | "STANDBY" | "VOTER" | "DEMOTED" | "DRAINED" | "LEARNER";
   health: {
     state: "HEALTHY" | "LEAVING" | "SUSPECTED" | "LAGGING" | "UNRESPONSIVE";
     lag_millis: number;

@@ -14,7 +14,7 @@
 | Probe when `status` asks | The first answer would wait for up to 5 s and for every member, and the page asks each second |
 | Overwrite a byte of another file | It succeeds on a full disk, where the record fails |
 
-**Test.** `DurabilityTest.twoFailedDisksWithoutAnArchiveMakeEveryArchiveUnsafeToStop`, with failing and with hanging syncs.
+**Test.** `DurabilityTest.twoFailedDisksWithoutAnArchiveMakeEveryArchiveUnsafeToStop`, with failing and with hanging syncs. One of the two cases fails without the probe.
 
 **Cost.** Two syncs every 15 s for each idle member, off the protocol thread.
 

@@ -97,6 +97,69 @@ test("has a critical verdict exactly if the status command fails", async () => {
   await waitForText("#verdict.warning", "the member is leaving");
 });
 
+/** @param {(report: PageState["report"]) => void} editReport */
+async function showEditedState(editReport) {
+  /** @type {PageState} */
+  const state = await (await fetch(`${url}state`)).json();
+  state.report.diagnostics.swap = null;
+  editReport(state.report);
+  await page.route("**/state", (route) => route.fulfill({ json: state }));
+}
+
+test("calls the members of a drained host drained", async () => {
+  await page.getByLabel("Filter members").fill("");
+  await showEditedState(({ member, diagnostics, settings }) => {
+    settings.drained_hosts = [member.host];
+    const health = { lag_millis: 0, silence_millis: 0, throttle_cause: null };
+    diagnostics.members = [
+      {
+        member,
+        role: "DEMOTED",
+        health: { ...health, state: "HEALTHY" },
+        passed_swap_phase: false,
+      },
+    ];
+  });
+
+  await waitForText("#legend", "1 drained");
+  await waitForText("#member-rows td", "drained");
+});
+
+test("names a rollback", async () => {
+  await showEditedState(({ diagnostics }) => {
+    diagnostics.swap = { modules: [], phase: "ACTIVATION", mode: "ROLLBACK", changed_names: ["x"] };
+  });
+  await waitForText("#swap", "Rolled back to x");
+
+  await showEditedState(({ status }) => {
+    status.swaps = [{ modules: [], state: "REJECTED", reason: "no swap", comparisons: [] }];
+  });
+  await waitForText("#swap", "Last rollback: rejected (no swap)");
+});
+
+test("shows the eviction of the member's predecessor", async () => {
+  await showEditedState(({ member, status }) => {
+    status.departures = [{ member: { ...member, id: "1" }, voluntary: false, reason: "silent" }];
+  });
+
+  await waitForText("#events td", "the previous member at this address, was removed: silent");
+});
+
+test("has legible service labels, and the swappable modules on a follower too", async () => {
+  await showEditedState(() => {});
+  await page.locator("#graph-note").waitFor({ state: "hidden" });
+  const height = await page.evaluate(
+    () => document.querySelector("#graph text")?.getBoundingClientRect().height ?? 0,
+  );
+  assert.ok(height >= 11, `the label is ${height} px high`);
+
+  await showEditedState(({ diagnostics }) => {
+    diagnostics.modules = diagnostics.modules.filter(({ state }) => state === "FIXED");
+  });
+  await waitForText("#graph-note", "run on the delegate");
+  await waitForText("#graph g.accent", "phi-accrual");
+});
+
 test("marks its data as stale when the member stops answering", async () => {
   await page.route("**/state", (route) => route.abort());
 

@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.baton.core.member.diagnostics.GroupEvent;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
@@ -123,6 +124,9 @@ final class DurabilityTest {
           assertThat(members.getFirst().getStatus().archive().memberStates())
               .hasSize(3)
               .noneMatch(it -> it.state().isSyncing() || it.safeToStop());
+          assertThat(cluster.await(members.getFirst().collectDiagnostics()).events())
+              .map(GroupEvent::text)
+              .containsOnlyOnce("lost contact with a majority, so sends are refused");
         });
   }
 

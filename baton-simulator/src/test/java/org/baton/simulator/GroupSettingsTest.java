@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.baton.core.member.diagnostics.GroupEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.listArchiving;
@@ -68,6 +69,10 @@ final class GroupSettingsTest {
           String leaderHost = Scripts.getLeader(cluster).getSelf().host();
           changeSetting(cluster, new Setting.HostDrain(leaderHost, true));
           awaitDrain(cluster, leaderHost);
+          assertThat(cluster.await(cluster.listActive().getLast().collectDiagnostics()).events())
+              .map(GroupEvent::text)
+              .anyMatch(it -> it.startsWith("drained: "))
+              .noneMatch(it -> it.startsWith("demoted"));
           changeSetting(cluster, new Setting.HostDrain(leaderHost, false));
           awaitCondition(cluster, () -> getStatus(cluster).roles().demoted().isEmpty(), TIMEOUT);
 

@@ -47,7 +47,7 @@ record StatusTables(int maxRowCount) {
                         it.members().size(),
                         it.archiveMembers().size(),
                         it.coordinators().size())),
-            formatMembers(diagnostics.members()),
+            formatMembers(diagnostics.members(), report.settings().drainedHosts()),
             formatTable(
                 List.of("SUSPECT", "LAST REPORT", "SUSPECTED BY"),
                 diagnostics.suspicions().reversed(),
@@ -60,11 +60,11 @@ record StatusTables(int maxRowCount) {
         .toList();
   }
 
-  List<String> formatMembers(List<MemberSummary> members) {
+  List<String> formatMembers(List<MemberSummary> members, List<String> drainedHosts) {
     return formatTable(
         List.of("MEMBER", "ADDRESS", "HOST", "ROLE", "LAG", "RETAINED", "STATE"),
         members.stream().sorted(MOST_IMPORTANT_FIRST).toList(),
-        StatusTables::describeMember);
+        it -> describeMember(it, drainedHosts));
   }
 
   <T> List<String> formatTable(
@@ -83,14 +83,14 @@ record StatusTables(int maxRowCount) {
     return lines;
   }
 
-  private static List<?> describeMember(MemberSummary summary) {
+  private static List<?> describeMember(MemberSummary summary, List<String> drainedHosts) {
     Peer member = summary.member();
     Optional<MemberHealth> health = summary.health();
     return List.of(
         member,
         member.address(),
         member.host(),
-        Console.formatEnum(summary.role()),
+        summary.role() == Diagnostics.Role.DEMOTED && drainedHosts.contains(member.host()) ? "drained" : Console.formatEnum(summary.role()),
         health.map(it -> it.lagMillis() + " ms").orElse("-"),
         health.map(it -> (it.retainedBytes() >> 10) + " KiB").orElse("-"),
         health.map(StatusTables::describeHealth).orElse("unknown"));

@@ -18,12 +18,23 @@ class StatusTablesTest {
   void abbreviatesALargeGroupToItsLeaderAndItsWorstMembers() {
     var members = IntStream.range(0, 400).mapToObj(StatusTablesTest::createSummary).toList();
 
-    List<String> lines = new StatusTables(3).formatMembers(members);
+    List<String> lines = new StatusTables(3).formatMembers(members, List.of());
 
     assertThat(lines)
         .map(line -> line.split("[# ]", 2)[0])
         .containsExactly("", "MEMBER", "m7", "m3", "m399", "and");
     assertThat(lines.getLast()).startsWith("and 397 more");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"host, drained", "other, demoted"})
+  void namesTheCauseOfADemotion(String drainedHost, String expectedRole) {
+    var summary =
+        new Diagnostics.MemberSummary(
+            createSummary(0).member(), Diagnostics.Role.DEMOTED, Optional.empty(), false);
+
+    assertThat(new StatusTables(1).formatMembers(List.of(summary), List.of(drainedHost)).getLast())
+        .contains(expectedRole);
   }
 
   @ParameterizedTest

@@ -287,6 +287,7 @@ final class StackDriver implements Network.Receiver {
       }
     }
     consumer.endBatch();
+    modules.diagnostics().recordMajority(status.hasMajority());
 
     if (modules.archive().areModulesDurable()) {
       modules.preparer().drainFinishedSwaps(swapRequests::finish);

@@ -10,13 +10,15 @@ import java.util.stream.LongStream;
  * @param counts one for each upper bound, and a last one for greater latencies
  */
 public record LatencyHistogram(long[] counts, double sumSeconds) {
+  public static final long MAX_BOUND_NANOS = 10_000_000_000L;
+
   private static final long[] UPPER_BOUNDS_NANOS =
       LongStream.iterate(1000, scale -> 10 * scale)
           .flatMap(
               scale ->
                   LongStream.of(10, 12, 15, 17, 20, 25, 30, 35, 40, 50, 60, 70, 85)
                       .map(mantissa -> mantissa * scale))
-          .takeWhile(bound -> bound <= 10_000_000_000L)
+          .takeWhile(bound -> bound <= LatencyHistogram.MAX_BOUND_NANOS)
           .toArray();
 
   static final int BUCKET_COUNT = UPPER_BOUNDS_NANOS.length + 1;

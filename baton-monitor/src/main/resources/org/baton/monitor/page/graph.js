@@ -21,7 +21,13 @@ let renderedJson = "";
 
 /** @param {PageState} state */
 export function renderGraph(state) {
-  const { modules, swap } = state.report.diagnostics;
+  const { swap } = state.report.diagnostics;
+  const isDelegate = state.report.diagnostics.modules.some((module) => module.state !== "FIXED");
+  getElement("graph-note").hidden = isDelegate;
+  const modules = [
+    ...state.report.diagnostics.modules,
+    ...(isDelegate ? [] : state.report.status.modules.flatMap(listUnboundModules)),
+  ];
   const json = JSON.stringify(modules);
   if (json === renderedJson) {
     return;
@@ -68,6 +74,25 @@ export function renderGraph(state) {
   });
   const viewBox = `${-width / 2} ${-NODE_HEIGHT} ${width} ${2 * (ROW_DISTANCE + NODE_HEIGHT)}`;
   fillElement(getElement("graph"), { viewBox }, [...edges, ...rows.flat().map(drawNode)]);
+  // A wide graph scrolls, and a narrow one is not enlarged, so its labels keep their size.
+  getElement("graph").style.width = `${width}px`;
+  const scroller = /** @type {HTMLElement} */ (getElement("graph").parentElement);
+  scroller.scrollLeft ||= (width - scroller.clientWidth) / 2;
+}
+
+/**
+ * Only the delegate knows the bindings of the modules that it runs.
+ * @param {ModuleSpec} spec
+ * @returns {ModuleBindings[]}
+ */
+function listUnboundModules(spec) {
+  return [spec, ...spec.components].map(({ name }) => ({
+    name,
+    state: "ACTIVE",
+    provided_services: [],
+    intercepted_services: [],
+    required_services: [],
+  }));
 }
 
 /** @param {string} serviceName */

@@ -19,6 +19,7 @@ const CATEGORIES = {
   "in this phase": { tone: "accent pending", symbol: "" },
   "past this phase": { tone: "accent", symbol: "" },
   demoted: { tone: "neutral", symbol: "D" },
+  drained: { tone: "neutral", symbol: "d" },
   healthy: { tone: "healthy", symbol: "" },
 };
 const CATEGORY_NAMES = Object.keys(CATEGORIES);
@@ -48,7 +49,13 @@ export function renderMembers(state) {
       const isMatch = [formatPeer(member), member.host, member.address].some((text) =>
         text.toLowerCase().includes(query),
       );
-      return { ...summary, category: categorizeMember(summary, swap !== null), isMatch };
+      const isDrained =
+        summary.role === "DEMOTED" && state.report.settings.drained_hosts.includes(member.host);
+      const item = {
+        ...summary,
+        role: isDrained ? /** @type {const} */ ("DRAINED") : summary.role,
+      };
+      return { ...item, category: categorizeMember(item, swap !== null), isMatch };
     })
     .sort((a, b) => compareNames(a.member.name, b.member.name));
   const isDense = items.length > MAX_NAMED_CELLS;
@@ -80,7 +87,7 @@ function categorizeMember({ health, role, passed_swap_phase }, isSwapping) {
   if (isSwapping) {
     return passed_swap_phase ? "past this phase" : "in this phase";
   }
-  return role === "DEMOTED" ? "demoted" : "healthy";
+  return role === "DEMOTED" || role === "DRAINED" ? formatEnum(role) : "healthy";
 }
 
 /**

@@ -9,6 +9,11 @@ import {
 } from "./format.js";
 
 const SWAP_PHASES = ["LOADING", "TRIAL", "ACTIVATION"];
+const SWAP_VERBS = {
+  SWAP: ["Swapping to", "Swapped to"],
+  DRY_RUN: ["Dry run of", "Dry run of"],
+  ROLLBACK: ["Rolling back to", "Rolled back to"],
+};
 const FAILURE_EVENT_KINDS = ["EVICTION", "SWAP_FAILED", "ROLLBACK"];
 
 /** @param {PageState} state */
@@ -43,18 +48,17 @@ export function renderSwap({ report: { status, diagnostics } }) {
   const { swap } = diagnostics;
   if (!swap) {
     const last = status.swaps.at(-1);
-    const text = last
-      ? `Last swap: ${formatNames(last.modules)}, ${formatEnum(last.state)} ${last.reason}`
-      : "No swap so far";
+    const text = last ? describeLastSwap(last) : "No swap so far";
     getElement("swap").replaceChildren(createHtml("span", { class: "muted" }, text));
     return;
   }
   const voters = diagnostics.members.filter(({ role }) => role !== "LEARNER");
   const passedCount = voters.filter((voter) => voter.passed_swap_phase).length;
   const currentIndex = SWAP_PHASES.indexOf(swap.phase);
-  const verb = swap.phase === "ACTIVATION" ? "Swapped" : "Swapping";
+  const [pendingVerb, completedVerb] = SWAP_VERBS[swap.mode];
+  const verb = swap.phase === "ACTIVATION" ? completedVerb : pendingVerb;
   getElement("swap").replaceChildren(
-    createHtml("strong", {}, `${verb} to ${formatNames(swap.modules)}`),
+    createHtml("strong", {}, `${verb} ${swap.changed_names.join(", ")}`),
     ...SWAP_PHASES.map((phase, index) => {
       const value = index < currentIndex ? voters.length : index === currentIndex ? passedCount : 0;
       const bar = createHtml("progress", { value, max: voters.length });
@@ -66,6 +70,16 @@ export function renderSwap({ report: { status, diagnostics } }) {
       );
     }),
   );
+}
+
+/** @param {SwapRecord} swap */
+function describeLastSwap({ modules, state, reason }) {
+  const names = modules.map(({ name, components }) =>
+    [name, ...components.map((component) => component.name)].join(" + "),
+  );
+  // Only a rollback that was not started names no module.
+  const subject = names.length > 0 ? `swap: ${names.join(", ")},` : "rollback:";
+  return `Last ${subject} ${formatEnum(state)}${reason ? ` (${reason})` : ""}`;
 }
 
 /** @param {PageState} state */
@@ -110,7 +124,29 @@ export function renderEvents(state) {
         createHtml("td", { class: FAILURE_EVENT_KINDS.includes(kind) ? "critical" : "" }, text),
       ),
     );
-  replaceRows(getElement("events"), rows);
+  replaceRows(getElement("events"), [...rows, ...createPredecessorRows(state.report)]);
+}
+
+/**
+ * An evicted process rejoins as a new member, whose own events start afterwards.
+ * @param {PageState["report"]} report
+ */
+function createPredecessorRows({ member, status }) {
+  return status.departures
+    .filter((it) => !it.voluntary && it.member.address === member.address)
+    .toReversed()
+    .map((it) =>
+      createHtml(
+        "tr",
+        {},
+        createHtml("td", { class: "muted" }, "earlier"),
+        createHtml(
+          "td",
+          { class: "critical" },
+          `${formatPeer(it.member)}, the previous member at this address, was removed: ${it.reason}`,
+        ),
+      ),
+    );
 }
 
 /**

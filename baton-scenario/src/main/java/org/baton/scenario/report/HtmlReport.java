@@ -227,7 +227,10 @@ final class HtmlReport {
                         e.getValue().measured(),
                         e.getValue().detail())));
     addTable(
-        "Swaps: the worst member in ms (without swaps)",
+        "Swaps: the worst member in ms"
+            + (report.swaps().stream().anyMatch(it -> it.controlWindow() != null)
+                ? " (in parentheses: the run without swaps)"
+                : ""),
         "Id|At (s)|Modules|Outcome|Duration (s)|p99|p99.9|Maximum|Longest gap",
         report.swaps().stream()
             .map(
@@ -277,9 +280,9 @@ final class HtmlReport {
         it ->
             "%s / %s / %s (%s)"
                 .formatted(
-                    formatValue(it.medianHost()),
-                    formatValue(it.p90Host()),
-                    formatValue(it.worstHost()),
+                    TimeBudget.markLowerBound(it.medianHost()) + formatValue(it.medianHost()),
+                    TimeBudget.markLowerBound(it.p90Host()) + formatValue(it.p90Host()),
+                    TimeBudget.markLowerBound(it.worstHost()) + formatValue(it.worstHost()),
                     it.worstHostName());
     addTable(
         "Stages in ms: the median / 90th percentile / worst host",

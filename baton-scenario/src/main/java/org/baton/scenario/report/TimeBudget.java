@@ -66,17 +66,26 @@ record TimeBudget(Map<String, StageEntry> stages, Map<Integer, MachineUsage> mac
         hosts.getLast().getKey());
   }
 
+  /** Returns the prefix of a quantile, which the histogram caps at its last bound. */
+  static String markLowerBound(double millis) {
+    return millis >= LatencyHistogram.MAX_BOUND_NANOS / 1e6 ? "over " : "";
+  }
+
+  private static String formatQuantile(double millis) {
+    return markLowerBound(millis) + String.format(Locale.ROOT, "%.2f", millis);
+  }
+
   Optional<String> describeStages() {
     return stages.entrySet().stream()
         .map(
             it ->
                 String.format(
                     Locale.ROOT,
-                    "%s %.2f/%.2f (%.2f %s)",
+                    "%s %s/%s (%s %s)",
                     it.getKey(),
-                    it.getValue().p50Ms().medianHost(),
-                    it.getValue().p99Ms().medianHost(),
-                    it.getValue().p99Ms().worstHost(),
+                    formatQuantile(it.getValue().p50Ms().medianHost()),
+                    formatQuantile(it.getValue().p99Ms().medianHost()),
+                    formatQuantile(it.getValue().p99Ms().worstHost()),
                     it.getValue().p99Ms().worstHostName()))
         .reduce((first, second) -> first + "; " + second)
         .map("ms, p50/p99 of the median host (worst p99): "::concat);

@@ -61,7 +61,20 @@ class ScenarioCheckerTest extends ScriptedRunTestBase {
         .isEqualTo(4 * group.lastIndex);
     assertThat(path.resolve("report.html"))
         .content()
-        .contains("<h1>&lt;b&gt;</h1>", "<rect class='swap'");
+        .contains("<h1>&lt;b&gt;</h1>", "<rect class='swap'", "the run without swaps");
+  }
+
+  @Test
+  void reportWithoutAControlRunNamesNone() throws IOException {
+    group.runSwap("swap", State.COMPLETED, 500, 9);
+    group.advance(20);
+    group.runTraffic(3000, 2);
+    check(SWAP_EVENT, "");
+
+    assertThat(path.resolve("report.html"))
+        .content()
+        .contains("Swaps: the worst member")
+        .doesNotContain("without swaps");
   }
 
   @Test

@@ -45,8 +45,12 @@ class TimeBudgetTest extends ScriptedRunTestBase {
 
   /** The machine has one host, whose syncs take 10 ms times {@code index} + 1. */
   private static RunRecord.Machine createMachine(int index) {
+    return createMachine(index, MILLISECONDS.toNanos(10L * (index + 1)));
+  }
+
+  private static RunRecord.Machine createMachine(int index, long syncNanos) {
     var syncs = new HistogramRecorder();
-    syncs.recordLatency(MILLISECONDS.toNanos(10L * (index + 1)), 100);
+    syncs.recordLatency(syncNanos, 100);
     var stage = new RunRecord.HostStage("host-" + index, Stage.SYNC, syncs.getHistogram());
     return new RunRecord.Machine(
         index, List.of(index), List.of(), new RunRecord.Budget(USAGE, List.of(stage)));
@@ -81,5 +85,14 @@ class TimeBudgetTest extends ScriptedRunTestBase {
     assertThat(report.at("/budget/machines/9/threads/protocol/cores").asDouble()).isEqualTo(1.2);
     assertThat(output.toString()).contains("sync 45.00/49.90 (99.85 host-9)", "disk busy 30%");
     assertThat(Files.readString(path.resolve("report.html"))).contains("(host-9)");
+  }
+
+  @Test
+  void quantileBeyondTheHistogramIsMarked() throws IOException {
+    machines = List.of(createMachine(0, SECONDS.toNanos(33)));
+    check("", "");
+
+    assertThat(output.toString()).contains("sync over 10000.00/over 10000.00");
+    assertThat(Files.readString(path.resolve("report.html"))).containsPattern("over 10,?000");
   }
 }

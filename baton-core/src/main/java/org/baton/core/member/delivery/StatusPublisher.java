@@ -106,6 +106,10 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
     hasMajority = value;
   }
 
+  public boolean hasMajority() {
+    return hasMajority;
+  }
+
   void setArchiveMembers(List<ArchiveMember> members) {
     archiveMembers = members;
   }

@@ -1,5 +1,7 @@
 package org.baton.core.member.diagnostics;
 
+import org.baton.spi.codec.Since;
+import org.baton.api.SwapRequest;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.ModuleSpec;
@@ -53,7 +55,41 @@ public record Diagnostics(
   public record MemberSummary(
       Peer member, Role role, Optional<MemberHealth> health, boolean passedSwapPhase) {}
 
-  public record Swap(String id, List<ModuleSpec> modules, SwapPhase phase) {}
+  /** {@code changedNames} has the components instead of a module that keeps running. */
+  public record Swap(
+      String id,
+      List<ModuleSpec> modules,
+      SwapPhase phase,
+      @Since(3) SwapRequest.Mode mode,
+      @Since(3) List<String> changedNames) {
+    static Swap of(
+        String id,
+        List<ModuleSpec> modules,
+        SwapPhase phase,
+        SwapRequest.Mode mode,
+        List<ModuleSpec> installed) {
+      List<String> names =
+          modules.stream().flatMap(it -> listChangedNames(it, installed).stream()).toList();
+      return new Swap(id, modules, phase, mode, names);
+    }
+
+    private static List<String> listChangedNames(ModuleSpec module, List<ModuleSpec> installed) {
+      List<String> componentNames =
+          installed.stream()
+              .filter(
+                  it ->
+                      it.kind() == module.kind()
+                          && it.name().equals(module.name())
+                          && it.parameters().equals(module.parameters())
+                          && it.artifactHash().equals(module.artifactHash()))
+              .flatMap(
+                  previous ->
+                      module.components().stream().filter(it -> !previous.components().contains(it)))
+              .map(ModuleSpec.Component::name)
+              .toList();
+      return componentNames.isEmpty() ? List.of(module.name()) : componentNames;
+    }
+  }
 
   public Optional<MemberHealth> findHealth(Peer member) {
     return members.stream()

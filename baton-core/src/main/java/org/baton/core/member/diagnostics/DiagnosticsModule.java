@@ -1,5 +1,6 @@
 package org.baton.core.member.diagnostics;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -52,7 +53,7 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
   /** A member has activated {@code swap} once it has executed {@code slotIndex}. */
   private record Activation(Swap swap, long slotIndex, long nanos) {}
 
-  private record ExecutedOutcome(SwapRecord swap, long slotIndex) {}
+  private record ExecutedOutcome(SwapRecord swap, Swap activation, long slotIndex) {}
 
   private final Clock clock;
   private final Supplier<List<ModuleBindings>> describeModules;
@@ -62,6 +63,7 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
   private final OwnNode node;
   private final LatencyReporter latencyReporter;
   private long epochBoundarySlot;
+  private boolean hasMajority = true;
   private @Nullable Deployment deployment;
   private @Nullable Roster roster;
   private @Nullable View unannouncedView;
@@ -100,7 +102,7 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
   @Override
   public void onState(GroupState state, Roster newRoster) {
     if (roster != null && roster != newRoster) {
-      eventLog.recordMembership(roster, newRoster, state.membership());
+      eventLog.recordMembership(roster, newRoster, state);
     }
     if (deployment != null) {
       recordSwaps(deployment, state.deployment());
@@ -130,6 +132,13 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
     }
   }
 
+  public void recordMajority(boolean value) {
+    if (roster != null && value != hasMajority) {
+      hasMajority = value;
+      eventLog.recordMajority(value);
+    }
+  }
+
   /** Reports the swap outcomes that have become durable, and tells whether there were any. */
   public boolean reportDurableOutcomes() {
     int previousCount = undurableOutcomes.size();
@@ -139,8 +148,7 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
       ExecutedOutcome outcome = undurableOutcomes.remove();
       eventLog.recordSwap(outcome.swap());
       if (outcome.swap().state() == SwapRecord.State.COMPLETED) {
-        Swap swap = new Swap(outcome.swap().id(), outcome.swap().modules(), SwapPhase.ACTIVATION);
-        lastActivation = Optional.of(new Activation(swap, outcome.slotIndex(), clock.getNanos()));
+        lastActivation = Optional.of(new Activation(outcome.activation(), outcome.slotIndex(), clock.getNanos()));
       }
     }
     return undurableOutcomes.size() < previousCount;
@@ -160,7 +168,9 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
       if (swap.state() == SwapRecord.State.PREPARING) {
         eventLog.recordSwap(swap);
       } else {
-        undurableOutcomes.add(new ExecutedOutcome(swap, node.getExecutedPosition().slotIndex()));
+        Swap activation =
+            Swap.of(swap.id(), swap.modules(), SwapPhase.ACTIVATION, entry.mode(), before.getModules());
+        undurableOutcomes.add(new ExecutedOutcome(swap, activation, node.getExecutedPosition().slotIndex()));
       }
     }
     if (getTrialId(after) > getTrialId(before)) {
@@ -183,7 +193,7 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
     Set<Long> passedIds = new HashSet<>();
     if (pending != null) {
       SwapPhase phase = pending.isInTrial() ? SwapPhase.TRIAL : SwapPhase.LOADING;
-      swap = new Swap(pending.getId(), pending.modules(), phase);
+      swap = Swap.of(pending.getId(), pending.modules(), phase, pending.proposal().mode(), requireNonNull(deployment).getModules());
       passedIds.addAll(pending.approvals());
     } else if (activation != null) {
       swap = activation.swap();

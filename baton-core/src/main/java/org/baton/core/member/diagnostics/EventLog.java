@@ -1,5 +1,7 @@
 package org.baton.core.member.diagnostics;
 
+import org.baton.core.state.GroupState;
+import java.util.stream.Collectors;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayDeque;
@@ -82,7 +84,18 @@ final class EventLog {
         joins);
   }
 
-  void recordMembership(Roster before, Roster after, Membership membership) {
+  /** {@code StreamConsumer} logs this, on whichever thread notices it first. */
+  void recordMajority(boolean hasMajority) {
+    retainLine(
+        Kind.ROLES,
+        Optional.empty(),
+        hasMajority
+            ? "regained contact with a majority"
+            : "lost contact with a majority, so sends are refused");
+  }
+
+  void recordMembership(Roster before, Roster after, GroupState state) {
+    Membership membership = state.membership();
     for (Peer member : before.getMembers()) {
       if (after.getRank(member.id()) < 0) {
         membership.findDeparture(member.id()).ifPresent(this::recordDeparture);
@@ -91,10 +104,17 @@ final class EventLog {
     if (!before.getLeader().equals(after.getLeader())) {
       addLine(Kind.ROLES, "{} succeeds {} as the leader", after.getLeader(), before.getLeader());
     }
-    List<Peer> demoted = membership.roles().demoted().stream().filter(before::isEligible).toList();
-    if (!demoted.isEmpty()) {
-      addLine(Kind.ROLES, "demoted as slow or unresponsive: {}", PlainText.abbreviateList(demoted));
-    }
+    membership.roles().demoted().stream()
+        .filter(before::isEligible)
+        .collect(
+            Collectors.partitioningBy(it -> state.settings().drainedHosts().contains(it.host())))
+        .forEach(
+            (isDrained, members) -> {
+              if (!members.isEmpty()) {
+                String cause = isDrained ? "drained" : "demoted as slow or unresponsive";
+                addLine(Kind.ROLES, "{}: {}", cause, PlainText.abbreviateList(members));
+              }
+            });
   }
 
   void recordTrial(PendingSwap swap) {
@@ -163,14 +183,18 @@ final class EventLog {
 
   private void addLine(Kind kind, Optional<SwapRecord> swap, String pattern, Object... arguments) {
     String text = MessageFormatter.arrayFormat(pattern, arguments).getMessage();
-    if (lines.size() == MAX_EVENTS) {
-      lines.remove();
-    }
-    lines.add(new Line(local.platform().nanoTime(), kind, text, swap));
+    retainLine(kind, swap, text);
     if (kind == Kind.EVICTION || kind == Kind.SWAP_FAILED || kind == Kind.ROLLBACK) {
       LOG.warn("{}: {}", local.self(), text);
     } else {
       LOG.info("{}: {}", local.self(), text);
     }
+  }
+
+  private void retainLine(Kind kind, Optional<SwapRecord> swap, String text) {
+    if (lines.size() == MAX_EVENTS) {
+      lines.remove();
+    }
+    lines.add(new Line(local.platform().nanoTime(), kind, text, swap));
   }
 }

@@ -141,8 +141,10 @@ final class LatencyAnalysis {
                     "with a response time of %.1f ms on a slow host:",
                     toMillis(worst.responseNanos() / 1000))
                 : "on a slow or overloaded host:";
+    // A slow host delays the others too, so its excess over them may be in a negligible stage.
+    Stage stage = kind == Kind.APPLICATION ? Stage.DELIVERY : findLongestStage(worst::getMicros);
     return worst.getMicros(Stage.TOTAL) > 0
-        ? createCause(kind, findStageOfExcess(worst), worst::getMicros, slowNodes, subject)
+        ? createCause(kind, stage, worst::getMicros, slowNodes, subject)
         : createCause(
             kind,
             findLongestStage(this::getMedianMicros),

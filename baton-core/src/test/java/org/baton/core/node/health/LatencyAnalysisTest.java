@@ -67,6 +67,15 @@ class LatencyAnalysisTest {
   }
 
   @Test
+  void slowHostThatDelaysAllIsNamedWithItsLongestStage() {
+    var latencies = createNode(0, 100, Map.of(Stage.SYNC, 50, Stage.VOTE, 4)).latencies();
+    List<NodeSample> nodes = createNodes(3, Map.of(Stage.SYNC, 50));
+    nodes.set(0, new NodeSample(0, "h0", latencies, 0, 16_000_000, true));
+
+    assertThat(describeCauses(nodes)).singleElement().asString().startsWith("sync: 50.0 of 58.0");
+  }
+
+  @Test
   void writesOfAStarvedHostDoNotBlameItsDisk() {
     var latencies = createNode(0, 100, Map.of(Stage.SYNC, 25, Stage.ARCHIVE_WRITE, 18)).latencies();
     List<NodeSample> nodes = createNodes(3, Map.of(Stage.SYNC, 25));
