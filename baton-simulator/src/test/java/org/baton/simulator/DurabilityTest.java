@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.core.member.diagnostics.GroupEvent;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
@@ -23,6 +22,7 @@ import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
 import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.member.diagnostics.GroupEvent;
 import org.baton.core.member.diagnostics.StopSafety;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;

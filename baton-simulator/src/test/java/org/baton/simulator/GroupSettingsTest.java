@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.core.member.diagnostics.GroupEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.listArchiving;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import org.baton.api.MemberStatus;
 import org.baton.core.assembly.SettingRequest;
+import org.baton.core.member.diagnostics.GroupEvent;
 import org.baton.core.member.join.FoundingSettings;
 import org.baton.core.platform.Release;
 import org.baton.core.state.GroupSettings;

@@ -90,7 +90,9 @@ record StatusTables(int maxRowCount) {
         member,
         member.address(),
         member.host(),
-        summary.role() == Diagnostics.Role.DEMOTED && drainedHosts.contains(member.host()) ? "drained" : Console.formatEnum(summary.role()),
+        summary.role() == Diagnostics.Role.DEMOTED && drainedHosts.contains(member.host())
+            ? "drained"
+            : Console.formatEnum(summary.role()),
         health.map(it -> it.lagMillis() + " ms").orElse("-"),
         health.map(it -> (it.retainedBytes() >> 10) + " KiB").orElse("-"),
         health.map(StatusTables::describeHealth).orElse("unknown"));

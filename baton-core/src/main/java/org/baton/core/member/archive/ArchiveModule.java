@@ -1,6 +1,5 @@
 package org.baton.core.member.archive;
 
-import org.baton.core.state.ArchivePosition;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -21,6 +20,7 @@ import org.baton.core.member.transfer.JarLibrary;
 import org.baton.core.member.transfer.SnapshotPort;
 import org.baton.core.service.DiskStatus;
 import org.baton.core.service.SwapPreparation;
+import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.ViewRecord;
@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   /** The pauses between two passes. History has its own, because one can take many hours. */
   private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(15);
+
   private static final long SCRUB_INTERVAL_NANOS = SECONDS.toNanos(10);
 
   private static final long HISTORY_SCRUB_INTERVAL_NANOS = SECONDS.toNanos(30);
@@ -261,7 +262,9 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     }
   }
 
-  /** The next view needs this disk, so its failure must be known before an operator stops a member. */
+  /**
+   * The next view needs this disk, so its failure must be known before an operator stops a member.
+   */
   private void probeIdleDisk() {
     if (isRemoved || pendingLeave != null) {
       return;

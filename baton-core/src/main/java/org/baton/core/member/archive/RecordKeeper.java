@@ -1,11 +1,11 @@
 package org.baton.core.member.archive;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.baton.api.Peer;

@@ -1,15 +1,15 @@
 package org.baton.core.member.diagnostics;
 
-import org.baton.spi.codec.Since;
-import org.baton.api.SwapRequest;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.api.SwapRequest;
 import org.baton.core.node.health.GroupLatency;
 import org.baton.core.node.health.MemberHealth;
 import org.baton.core.node.health.Suspicion;
 import org.baton.core.stack.ModuleBindings;
+import org.baton.spi.codec.Since;
 
 /**
  * What a member can tell an operator beyond its {@link org.baton.api.MemberStatus}.
@@ -84,7 +84,8 @@ public record Diagnostics(
                           && it.artifactHash().equals(module.artifactHash()))
               .flatMap(
                   previous ->
-                      module.components().stream().filter(it -> !previous.components().contains(it)))
+                      module.components().stream()
+                          .filter(it -> !previous.components().contains(it)))
               .map(ModuleSpec.Component::name)
               .toList();
       return componentNames.isEmpty() ? List.of(module.name()) : componentNames;

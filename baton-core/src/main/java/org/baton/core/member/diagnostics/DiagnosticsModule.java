@@ -148,7 +148,9 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
       ExecutedOutcome outcome = undurableOutcomes.remove();
       eventLog.recordSwap(outcome.swap());
       if (outcome.swap().state() == SwapRecord.State.COMPLETED) {
-        lastActivation = Optional.of(new Activation(outcome.activation(), outcome.slotIndex(), clock.getNanos()));
+        lastActivation =
+            Optional.of(
+                new Activation(outcome.activation(), outcome.slotIndex(), clock.getNanos()));
       }
     }
     return undurableOutcomes.size() < previousCount;
@@ -169,8 +171,10 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
         eventLog.recordSwap(swap);
       } else {
         Swap activation =
-            Swap.of(swap.id(), swap.modules(), SwapPhase.ACTIVATION, entry.mode(), before.getModules());
-        undurableOutcomes.add(new ExecutedOutcome(swap, activation, node.getExecutedPosition().slotIndex()));
+            Swap.of(
+                swap.id(), swap.modules(), SwapPhase.ACTIVATION, entry.mode(), before.getModules());
+        undurableOutcomes.add(
+            new ExecutedOutcome(swap, activation, node.getExecutedPosition().slotIndex()));
       }
     }
     if (getTrialId(after) > getTrialId(before)) {
@@ -193,7 +197,13 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
     Set<Long> passedIds = new HashSet<>();
     if (pending != null) {
       SwapPhase phase = pending.isInTrial() ? SwapPhase.TRIAL : SwapPhase.LOADING;
-      swap = Swap.of(pending.getId(), pending.modules(), phase, pending.proposal().mode(), requireNonNull(deployment).getModules());
+      swap =
+          Swap.of(
+              pending.getId(),
+              pending.modules(),
+              phase,
+              pending.proposal().mode(),
+              requireNonNull(deployment).getModules());
       passedIds.addAll(pending.approvals());
     } else if (activation != null) {
       swap = activation.swap();

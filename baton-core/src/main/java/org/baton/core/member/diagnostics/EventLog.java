@@ -1,7 +1,5 @@
 package org.baton.core.member.diagnostics;
 
-import org.baton.core.state.GroupState;
-import java.util.stream.Collectors;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayDeque;
@@ -12,12 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.baton.api.Departure;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.View;
 import org.baton.core.member.diagnostics.GroupEvent.Kind;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.system.Counters;
