@@ -1,5 +1,8 @@
 package org.baton.runtime;
 
+import org.baton.api.Compression;
+import java.nio.ByteBuffer;
+import org.baton.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -164,6 +167,28 @@ class DiagnosticsTest extends GroupTestBase {
                     : deliveries.subList(previousIndex, (int) batch.lastIndex()));
         previousIndex = (int) batch.lastIndex();
       }
+    }
+  }
+
+  /** A level 1 command sends the same {@code Tail} request, and decodes the blocks as below. */
+  @Test
+  @KnownIssue(
+      value = "O57: a tail gets tagged blocks, although its request does not show that it knows them",
+      failure = ".*compression as a level 1 command reads it.* 65536 .*")
+  void aTailOfLevel1CanDecodeTheBlockOfANamedMessage() throws Exception {
+    int compressionOffset = 4;
+    Member member = group.startMembers(1).getFirst().getMember();
+    try (var stream = createClient(member).openMessageStream(member.getSelf())) {
+      member.openSender("gateway").get().send(1, new byte[1]).get();
+
+      List<byte[]> blocks = new ArrayList<>();
+      while (blocks.isEmpty()) {
+        stream.receiveBatches().forEach(batch -> blocks.addAll(batch.blocks()));
+      }
+
+      assertThat(ByteBuffer.wrap(blocks.getLast()).getInt(compressionOffset))
+          .as("compression as a level 1 command reads it")
+          .isLessThan(Compression.values().length);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.baton.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.Scripts.awaitCondition;
 
@@ -105,6 +106,27 @@ final class SlowJoinTest {
           cluster.getFaults().pause(delegate, Duration.ofMillis(1700));
           cluster.runFor(Duration.ofSeconds(5));
           cluster.getWorld().getNetwork().setInterceptor(frame -> frame);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      value = "H104: a joiner leaves a paused delegate, which resumes before its eviction",
+      failure = ".*delegates of the host.* expected: 1L but was: 2L ?")
+  void joinerSharesTheNodeOfADelegateThatResumes() {
+    runAfterNamingNode(
+        (cluster, delegate, joiner) -> {
+          cluster.getFaults().pause(delegate, Duration.ofMillis(1700));
+          awaitCondition(cluster, joiner::isActive, TIMEOUT);
+          cluster.runFor(Duration.ofSeconds(5));
+
+          assertThat(
+                  cluster.listActive().stream()
+                      .filter(it -> it.getSelf().host().equals(joiner.getSelf().host()))
+                      .mapToLong(it -> it.getStatus().counters().get("is_delegate"))
+                      .sum())
+              .as("delegates of the host")
+              .isEqualTo(1);
         });
   }
 

@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.baton.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -211,6 +212,19 @@ final class SwapRequestTest {
           assertThat(rollBack(cluster).state()).isEqualTo(State.COMPLETED);
           assertThat(getModules(cluster)).contains(SECOND);
         });
+  }
+
+  @Test
+  @KnownIssue(
+      value = "H99: members do not compare the group's size with a module's maxGroupSize",
+      failure = ".*swap above maxGroupSize.* COMPLETED not to be equal to: COMPLETED ?")
+  void swapAboveTheMaxGroupSizeOfAModuleDoesNotComplete() {
+    Scripts.assertPasses(
+        33,
+        cluster ->
+            assertThat(Scripts.swap(cluster, SECOND).state())
+                .as("swap above maxGroupSize")
+                .isNotEqualTo(State.COMPLETED));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.baton.simulator.overload;
 
+import org.baton.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -43,6 +44,30 @@ final class OutageTest {
   @CsvSource({"EVEN_PARTITION, 1", "EVEN_PARTITION, 2", "MINORITY_PARTITION, 3", "PAUSE_OF_ALL, 4"})
   void outageLeavesNoExcess(Outage outage, long seed) {
     assertPasses(seed, cluster -> runOutage(cluster, outage));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "O58: nearly full links carry less than their load in the seconds after a heal",
+      failure = ".*messages in the worst second.* to be greater than: .*")
+  void nearlyFullLinksCarryTheirLoadAfterAHeal() {
+    int messagesPerSecond = MESSAGES_PER_SECOND * 8 / 5;
+    assertPasses(
+        1,
+        cluster -> {
+          var load = new OpenLoopLoad(cluster, messagesPerSecond, cluster.getMembers().getLast());
+          long minCount = messagesPerSecond * 95 / 100;
+          cluster.runFor(Duration.ofSeconds(1));
+          assertThat(countMessagesOfNextSecond(cluster)).isGreaterThan(minCount);
+          isolateLastHosts(cluster, HOST_COUNT / 2, Duration.ofSeconds(4));
+          cluster.runFor(Duration.ofSeconds(4 + 1));
+
+          long deliveredCount =
+              Math.min(countMessagesOfNextSecond(cluster), countMessagesOfNextSecond(cluster));
+          load.stopSending();
+
+          assertThat(deliveredCount).as("messages in the worst second").isGreaterThan(minCount);
+        });
   }
 
   /** The survivors need every vote, with whatever the outage has left in their logs. */
@@ -120,14 +145,18 @@ final class OutageTest {
       cluster.runFor(SAMPLE_INTERVAL);
       excessBytes = Math.max(excessBytes, countUndeliveredBytes(cluster) - earlierBytes);
     }
-    long startIndex = findMedianIndex(cluster);
-    cluster.runFor(Duration.ofSeconds(1));
-    long deliveredCount = (findMedianIndex(cluster) - startIndex) * OpenLoopLoad.BATCH_SIZE;
+    long deliveredCount = countMessagesOfNextSecond(cluster);
     load.stopSending();
 
     // The allowances alone are two windows.
     assertThat(excessBytes).isLessThan(4 * Window.MIN_COST);
     assertThat(deliveredCount).isGreaterThan(MESSAGES_PER_SECOND * 9 / 10);
+  }
+
+  private static long countMessagesOfNextSecond(Cluster cluster) {
+    long startIndex = findMedianIndex(cluster);
+    cluster.runFor(Duration.ofSeconds(1));
+    return (findMedianIndex(cluster) - startIndex) * OpenLoopLoad.BATCH_SIZE;
   }
 
   private static void isolateLastHosts(Cluster cluster, int hostCount, Duration duration) {
