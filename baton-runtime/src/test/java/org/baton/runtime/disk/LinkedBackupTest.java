@@ -105,6 +105,35 @@ class LinkedBackupTest {
         .contains(3L);
   }
 
+  /** The manual has the operator link the marks first, because a sync may follow each link. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksExceedTheSegmentsUnlessTheyAreLinkedFirst(boolean linksMarksFirst) throws IOException {
+    try (FileDisk disk = FileDisk.open(dataDirectory);
+        var marks = new EndMark.Writer(disk);
+        ArchiveWriter writer = new Archive(disk, "g1").createWriter(ArchivePosition.ORIGIN, 4000)) {
+      for (int slot = 1; slot <= 5; slot++) {
+        writer.append(new ArchivePosition(slot, slot), List.of(), ByteBuffer.allocate(100));
+        writer.sync();
+        marks.writeMark(new EndMark(new Generation(1, 1), slot, slot));
+        while (writer.getSpare().needsZeros()) {
+          writer.getSpare().addZeros();
+        }
+        if (slot < 3) {
+          writer.endSegment();
+        } else if (slot < 5) {
+          String suffix = (slot == 3) == linksMarksFirst ? "end" : ".segment";
+          for (String name : disk.listFiles().stream().filter(it -> it.endsWith(suffix)).toList()) {
+            Files.createLink(backupDirectory.resolve(name), dataDirectory.resolve(name));
+          }
+        }
+      }
+    }
+
+    EndMark mark = EndMark.read(FileDisk.openReadOnly(backupDirectory)).orElseThrow();
+    assertThat(mark.isAfter(inspectArchive(backupDirectory).end())).isEqualTo(!linksMarksFirst);
+  }
+
   @Test
   void originalStillReportsADeletedLastSegment() throws IOException {
     linkFilesDuringWrites(Long.MAX_VALUE);
