@@ -212,6 +212,9 @@ final class DataDirectory {
       for (Archive archive : catalog.listArchives()) {
         archive.deleteTemporaryFiles();
       }
+      if (disk.getIndex().getOtherNames().contains(FileCopy.TEMPORARY_HISTORY_NAME)) {
+        disk.deleteFile(FileCopy.TEMPORARY_HISTORY_NAME);
+      }
     } catch (IOException e) {
       LOG.warn("data directory {}: cannot delete an incomplete file: {}", disk, e.toString());
     }

@@ -19,6 +19,9 @@ import org.baton.core.storage.segment.RecordReader.FileRecord;
  * copy appears only when it is complete and durable.
  */
 public final class FileCopy {
+  /** Belongs to no archive, because the writer of an archive deletes and reuses those names. */
+  public static final String TEMPORARY_HISTORY_NAME = "backfill" + RecordWriter.TEMPORARY_SUFFIX;
+
   private FileCopy() {}
 
   public static void exportSnapshot(Archive archive, ArchivePosition position, OutputStream output)
@@ -80,15 +83,19 @@ public final class FileCopy {
   }
 
   public static void importSegment(InputStream input, Archive archive) throws IOException {
-    copySegment(input, archive, archive::getSegmentName);
+    copySegment(
+        input,
+        archive,
+        start -> archive.getSegmentName(start) + RecordWriter.TEMPORARY_SUFFIX,
+        archive::getSegmentName);
   }
 
-  /** Stores the segment as history, which no restart sees. */
+  /** Stores the segment as history, which no restart sees. One call at a time per directory. */
   public static HistoryFile importHistory(InputStream input, Archive archive, long retiredSeconds)
       throws IOException {
     Function<ArchivePosition, HistoryFile> files =
         start -> new HistoryFile(archive.getName(), start, retiredSeconds);
-    return files.apply(copySegment(input, archive, files.andThen(HistoryFile::getName)));
+    return files.apply(copySegment(input, archive, _ -> TEMPORARY_HISTORY_NAME, files.andThen(HistoryFile::getName)));
   }
 
   /** Writes all of {@code entry} but its format version and the preceding position. */
@@ -114,13 +121,13 @@ public final class FileCopy {
 
   /** Returns the segment's start. */
   private static ArchivePosition copySegment(
-      InputStream input, Archive archive, Function<ArchivePosition, String> fileNames)
+      InputStream input, Archive archive, Function<ArchivePosition, String> temporaryNames, Function<ArchivePosition, String> fileNames)
       throws IOException {
     DataInputStream data = new DataInputStream(input);
     ArchivePosition start = ArchivePosition.readFrom(data);
     int version = data.readInt();
     try (RecordWriter writer =
-        RecordWriter.create(archive.getDisk(), archive.getSegmentName(start), start, version)) {
+        RecordWriter.create(archive.getDisk(), archive.getSegmentName(start), start, version, temporaryNames.apply(start))) {
       ArchivePosition position = start;
       while (data.readBoolean()) {
         ArchiveReader.Entry entry = readEntry(data, position, version);

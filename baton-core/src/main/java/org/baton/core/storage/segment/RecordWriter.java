@@ -38,7 +38,11 @@ final class RecordWriter implements Closeable {
   private boolean published;
 
   private RecordWriter(Disk disk, String name, int formatVersion) throws IOException {
-    String temporaryName = name + TEMPORARY_SUFFIX;
+    this(disk, name, formatVersion, name + TEMPORARY_SUFFIX);
+  }
+
+  private RecordWriter(Disk disk, String name, int formatVersion, String temporaryName)
+      throws IOException {
     disk.deleteFile(temporaryName);
     this(disk, name, formatVersion, temporaryName, disk.createFile(temporaryName), null);
   }
@@ -88,6 +92,12 @@ final class RecordWriter implements Closeable {
   static RecordWriter create(Disk disk, String name, ArchivePosition start, int formatVersion)
       throws IOException {
     return new RecordWriter(disk, name, formatVersion).begin(start, false);
+  }
+
+  static RecordWriter create(
+      Disk disk, String name, ArchivePosition start, int formatVersion, String temporaryName)
+      throws IOException {
+    return new RecordWriter(disk, name, formatVersion, temporaryName).begin(start, false);
   }
 
   private RecordWriter begin(ArchivePosition start, boolean publishes) throws IOException {
