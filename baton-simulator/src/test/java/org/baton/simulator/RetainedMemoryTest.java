@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.baton.core.block.Block;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -302,6 +303,38 @@ class RetainedMemoryTest {
           runWithSlowConsumer(cluster, slow);
 
           assertThat(cluster.sumCounter("history_messages_fetched")).isPositive();
+        });
+  }
+
+  /** Large messages let the batches grow, so the first batch of small ones is truncated. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void batchesFromTheHistoryFitTheHeap(boolean startsWithLargeMessages) {
+    long heapBytes = 8 << 20;
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(3).withArchive(ARCHIVE),
+        cluster -> {
+          cluster.forbidEvictions();
+          SimulatedMember slow = cluster.getMembers().getLast();
+          slow.getProcess().setMaxHeapBytes(heapBytes);
+          cluster.getFaults().slowConsumer(slow, Duration.ofMillis(20), Duration.ofSeconds(20));
+          cluster.getWorkload().start(LOAD);
+          cluster.runFor(Duration.ofSeconds(startsWithLargeMessages ? 8 : 0));
+          cluster.getWorkload().start(new Workload.Settings(600, 1, 1, 200, 0, 0));
+          cluster.runFor(Duration.ofSeconds(startsWithLargeMessages ? 12 : 20));
+
+          long maxBatchCount = 0;
+          for (int index = 0; index < 2000; index++) {
+            long earlierCount = cluster.sumCounter("history_messages_fetched");
+            cluster.runFor(Duration.ofNanos(100_000));
+            maxBatchCount =
+                Math.max(
+                    maxBatchCount, cluster.sumCounter("history_messages_fetched") - earlierCount);
+          }
+
+          // Nearly every message has its own block, and two batches can arrive at once.
+          assertThat(maxBatchCount * Block.HEAP_BYTES).isBetween(1L, heapBytes / 3);
         });
   }
 

@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import org.baton.core.slot.ExecutedSlot;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.Closeable;
@@ -23,6 +24,9 @@ public final class EntryBatch implements Closeable {
   private final ArchivePosition end;
   private final int formatVersion;
   private long decompressedBytes;
+  private long storedBytes;
+  private long heapBytes;
+  private boolean isTruncated;
 
   /**
    * Reads only the header, which does not block. Throws unless the entries begin at {@code
@@ -92,8 +96,20 @@ public final class EntryBatch implements Closeable {
   public void readEntries(
       List<HistoryEntry> target, ByteBufAllocator allocator, long maxDecompressedBytes)
       throws IOException {
+    readEntries(target, allocator, maxDecompressedBytes, Long.MAX_VALUE);
+  }
+
+  /** Also omits the entries that follow once the objects take over {@code maxHeapBytes}. */
+  void readEntries(
+      List<HistoryEntry> target, ByteBufAllocator allocator, long maxDecompressedBytes, long maxHeapBytes)
+      throws IOException {
     for (ArchivePosition position = start; end.isAfter(position); ) {
+      if (heapBytes > maxHeapBytes) {
+        isTruncated = true;
+        return;
+      }
       Entry entry = FileCopy.readEntry(input, position, formatVersion);
+      storedBytes += countBytes(entry);
       List<Block> blocks = new ArrayList<>();
       try {
         ArchivedSlot slot =
@@ -109,7 +125,18 @@ public final class EntryBatch implements Closeable {
         blocks.forEach(Block::release);
       }
       position = entry.position();
+      heapBytes += ExecutedSlot.HEAP_BYTES + blocks.size() * Block.HEAP_BYTES;
     }
+  }
+
+  /** Tells whether the heap limit has left entries unread. */
+  boolean isTruncated() {
+    return isTruncated;
+  }
+
+  /** Returns how many stored bytes of entries like the read ones take {@code maxHeapBytes}. */
+  long estimateFittingBytes(long maxHeapBytes) {
+    return (long) ((double) maxHeapBytes * storedBytes / Math.max(heapBytes, 1));
   }
 
   private Block parseBlock(

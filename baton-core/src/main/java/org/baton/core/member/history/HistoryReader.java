@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import org.baton.core.platform.Platform;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBufAllocator;
@@ -34,6 +35,12 @@ public final class HistoryReader {
   /** A reader's and a backlog's batches then stay below {@code retentionBytes}. */
   private static final int RETENTION_DIVISOR = 32;
 
+  /** A reader and a backlog hold up to five batches, which then take a quarter of the heap. */
+  private static final int HEAP_DIVISOR = 20;
+
+  /** Suffices for {@link #MIN_BATCH_BYTES} of entries with one small message each. */
+  private static final int MIN_BATCH_HEAP_BYTES = 2 << 20;
+
   /**
    * One thread decompresses too little for a member that catches up with the main job's traffic.
    */
@@ -47,7 +54,7 @@ public final class HistoryReader {
 
   private static final class Batch {
     final HistoryStart start;
-    final ArchivePosition end;
+    ArchivePosition end;
 
     /** Null while they are being decompressed. */
     @Nullable List<HistoryEntry> entries;
@@ -56,12 +63,21 @@ public final class HistoryReader {
       this.start = start;
       this.end = end;
     }
+
+    void releaseEntries() {
+      Optional.ofNullable(entries).ifPresent(it -> it.forEach(HistoryEntry::release));
+    }
   }
 
   private final HistoryClient client;
   private final EntryWorker worker;
   private final ByteBufAllocator allocator;
+  private final Platform platform;
   private final int maxBatchBytes;
+
+  /** The size of a batch whose objects fit the heap, if its entries resemble the last ones. */
+  private int heapLimitedBytes = MAX_BATCH_BYTES;
+
   private int batchBytes = MIN_BATCH_BYTES;
   private boolean wasEnlarged;
 
@@ -88,6 +104,7 @@ public final class HistoryReader {
   HistoryReader(LocalMember local, HistoryClient client, EntryWorker worker) {
     this.client = client;
     this.worker = worker;
+    platform = local.platform();
     allocator = local.platform().getNetwork().getAllocator();
     maxBatchBytes =
         Math.clamp(
@@ -139,9 +156,7 @@ public final class HistoryReader {
 
   /** Frees what was read ahead. Not for use while a caller waits, except at the termination. */
   public void discardBatches() {
-    for (Batch batch : batches) {
-      Optional.ofNullable(batch.entries).ifPresent(it -> it.forEach(HistoryEntry::release));
-    }
+    batches.forEach(Batch::releaseEntries);
     batches.clear();
     nextStart = null;
     isDownloading = false;
@@ -200,22 +215,41 @@ public final class HistoryReader {
   private void decodeBatch(Batch batch, EntryBatch reply) {
     batches.add(batch);
     List<HistoryEntry> entries = new ArrayList<>();
+    long maxHeapBytes = Math.max(platform.getMaxHeapBytes() / HEAP_DIVISOR, MIN_BATCH_HEAP_BYTES);
     worker.run(
         entries,
         () -> {
           try (reply) {
             reply.readEntries(
-                entries, allocator, decompresses ? (MAX_EXPANSION - 1L) * maxBatchBytes : 0);
+                entries, allocator, decompresses ? (MAX_EXPANSION - 1L) * maxBatchBytes : 0, maxHeapBytes);
           }
         },
         _ -> {
           if (batches.contains(batch)) {
             batch.entries = entries;
+            heapLimitedBytes =
+                Math.clamp(
+                    reply.estimateFittingBytes(maxHeapBytes / 4 * 3), MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+            batchBytes = Math.min(batchBytes, heapLimitedBytes);
+            if (reply.isTruncated()) {
+              truncateAt(batch, entries.getLast().position());
+            }
             continueReading();
           } else {
             entries.forEach(HistoryEntry::release);
           }
         });
+  }
+
+  /** Ends {@code batch} at {@code end}, and fetches all later entries again. */
+  private void truncateAt(Batch batch, ArchivePosition end) {
+    while (!batches.getLast().equals(batch)) {
+      batches.removeLast().releaseEntries();
+    }
+    batch.end = end;
+    nextStart = HistoryStart.after(end);
+    isDownloading = false;
+    client.cancelRequest();
   }
 
   /** A doubled batch may take twice the target without showing that its source is slow. */
@@ -224,7 +258,7 @@ public final class HistoryReader {
     if (durationNanos > TARGET_BATCH_NANOS) {
       batchBytes = Math.max(batchBytes / 2, MIN_BATCH_BYTES);
     } else if (isFull) {
-      batchBytes = Math.min(2 * batchBytes, maxBatchBytes);
+      batchBytes = Math.min(2 * batchBytes, Math.min(maxBatchBytes, heapLimitedBytes));
     }
     if (durationNanos > (wasEnlarged ? 2 : 1) * TARGET_BATCH_NANOS) {
       client.selectNextSource();
