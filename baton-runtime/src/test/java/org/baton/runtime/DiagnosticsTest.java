@@ -1,19 +1,18 @@
 package org.baton.runtime;
 
-import org.baton.api.Compression;
-import java.nio.ByteBuffer;
-import org.baton.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.baton.runtime.LocalGroup.TIMEOUT;
 import static org.baton.runtime.LocalGroup.waitUntil;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.baton.api.Compression;
 import org.baton.api.Departure;
 import org.baton.api.Member;
 import org.baton.api.Message;
@@ -25,6 +24,7 @@ import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.node.health.MemberHealth;
 import org.baton.core.node.health.Suspicion;
 import org.baton.runtime.admin.AdminClient;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -173,7 +173,8 @@ class DiagnosticsTest extends GroupTestBase {
   /** A level 1 command sends the same {@code Tail} request, and decodes the blocks as below. */
   @Test
   @KnownIssue(
-      value = "O57: a tail gets tagged blocks, although its request does not show that it knows them",
+      value =
+          "O57: a tail gets tagged blocks, although its request does not show that it knows them",
       failure = ".*compression as a level 1 command reads it.* 65536 .*")
   void aTailOfLevel1CanDecodeTheBlockOfANamedMessage() throws Exception {
     int compressionOffset = 4;

@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.core.block.Block;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -10,6 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
+import org.baton.core.block.Block;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;

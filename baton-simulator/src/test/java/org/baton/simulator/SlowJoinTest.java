@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.Scripts.awaitCondition;
 
@@ -20,6 +19,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.Frame;
 import org.baton.spi.codec.Codec;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

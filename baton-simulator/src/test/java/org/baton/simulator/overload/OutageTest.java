@@ -1,6 +1,5 @@
 package org.baton.simulator.overload;
 
-import org.baton.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -20,6 +19,7 @@ import org.baton.simulator.cost.CostModel;
 import org.baton.simulator.cost.Hardware;
 import org.baton.simulator.cost.Host;
 import org.baton.simulator.platform.NetworkConditions;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

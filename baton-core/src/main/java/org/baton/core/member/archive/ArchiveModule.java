@@ -85,7 +85,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     this.node = context.require(OwnNode.SERVICE);
     this.terminator = terminator;
     this.areSendsAccepted = areSendsAccepted;
-    this.records = new RecordKeeper(context, local, protocolExecutor);
+    this.records = new RecordKeeper(context, local, protocolExecutor, retention);
     this.reporter = new SyncReporter(context, local.self().id());
     this.snapshots = new SnapshotScheduler(local, protocolExecutor, application);
     this.archiver =

@@ -248,11 +248,15 @@ final class ArchiveSession {
 
   /** Describes the entry that has long waited for room, unless a snapshot is about to free it. */
   Optional<String> findSpaceShortage() {
-    return clock.getNanos() - roomNanos > DiskQueue.WRITE_TIMEOUT.toNanos() && isFull()
-        ? Optional.of(
-            "its data directory needs "
-                + reserve.getRequiredBytes(entries.element().byteCount())
-                + " free bytes")
+    return clock.getNanos() - roomNanos > DiskQueue.WRITE_TIMEOUT.toNanos()
+        ? findMissingSpace().map(it -> "its data directory needs " + it.freeBytes() + " free bytes")
+        : Optional.empty();
+  }
+
+  /** Is present while the next entry waits for space, however briefly. */
+  Optional<SpaceMonitor.Requirement> findMissingSpace() {
+    return isFull()
+        ? Optional.of(reserve.getRequirement(entries.element().byteCount()))
         : Optional.empty();
   }
 

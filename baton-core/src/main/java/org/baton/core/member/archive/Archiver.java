@@ -50,6 +50,7 @@ final class Archiver {
   private final Runnable onProgress;
   private final Clock clock;
   private final Timer markTimer;
+  private final SpaceMonitor spaceMonitor;
 
   private final ArchiveCounters counters;
   private final SpaceReserve reserve = new SpaceReserve();
@@ -85,6 +86,7 @@ final class Archiver {
     this.onProgress = onProgress;
     this.clock = context.require(Clock.SERVICE);
     this.markTimer = new Timer(context, onProgress);
+    this.spaceMonitor = new SpaceMonitor(context, local, protocolExecutor, retention);
     this.queues = new ArchiveQueues(() -> new DiskQueue(local.platform(), clock, protocolExecutor));
 
     this.counters = new ArchiveCounters(local.counters());
@@ -199,7 +201,9 @@ final class Archiver {
   }
 
   boolean hasFailed() {
-    return clock.getNanos() < failureEndNanos || findBlockage().isPresent();
+    return clock.getNanos() < failureEndNanos
+        || spaceMonitor.lacksSpace()
+        || findBlockage().isPresent();
   }
 
   /** A blocked archive should be replaced, but stays open: a new one would repeat its writes. */
@@ -251,6 +255,7 @@ final class Archiver {
       } else if (session.hasSnapshot()) {
         snapshotBackoff.reset();
       }
+      session.findMissingSpace().ifPresent(spaceMonitor::beginShortage);
       session.close();
 
       session = null;
@@ -261,6 +266,7 @@ final class Archiver {
   private void openSession(DurabilityGate gate, Durability durability) {
     LOG.info("{} starts to archive after {}", local.self(), gate.getArchivedPosition());
     lastOpenNanos = clock.getNanos();
+    spaceMonitor.endShortage();
     session = new ArchiveSession(local, clock, queues, reserve, counters, onProgress);
     session.open(durability, gate.getArchivedPosition(), retention.orElseThrow());
     jars = new ArchivedJars(library, session, gate.getArchivedPosition(), gate.getState());

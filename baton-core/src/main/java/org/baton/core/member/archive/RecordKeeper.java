@@ -3,6 +3,7 @@ package org.baton.core.member.archive;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.state.ViewRecord;
+import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.storage.record.MemberRecord;
 import org.baton.core.storage.segment.DiskQueue;
 import org.baton.core.system.LocalMember;
@@ -38,6 +40,7 @@ public final class RecordKeeper {
   private final Timer retryTimer;
   private final Timer auditTimer;
   private final Optional<AuditedDisk> disk;
+  private final Optional<HistoryRetention> retention;
 
   private @Nullable MemberRecord latest;
   private @Nullable MemberRecord formerIdsRecord;
@@ -50,7 +53,12 @@ public final class RecordKeeper {
   private boolean failed;
   private boolean hasMarkerFailed;
 
-  RecordKeeper(ModuleContext context, LocalMember local, Executor protocolExecutor) {
+  RecordKeeper(
+      ModuleContext context,
+      LocalMember local,
+      Executor protocolExecutor,
+      Optional<HistoryRetention> retention) {
+    this.retention = retention;
     this.local = local;
     this.node = context.require(OwnNode.SERVICE);
     this.queue = new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
@@ -215,7 +223,14 @@ public final class RecordKeeper {
 
   /** Blocks. */
   private MemberRecord writeRecord(MemberRecord record, boolean hasMarker) throws IOException {
-    record.write(disk.orElseThrow());
+    try {
+      record.write(disk.orElseThrow());
+    } catch (IOException e) {
+      // Before a restart, nothing else frees the space of the history for the next attempt.
+      try (Closeable _ = () -> retention.orElseThrow().trimHistory(0)) {
+        throw e;
+      }
+    }
     if (hasMarker) {
       RecordMarker.deleteObsolete(disk.orElseThrow(), record.view());
     }

@@ -38,6 +38,10 @@ final class SpaceReserve {
     return getReservedBytes() + 2 * entryBytes;
   }
 
+  SpaceMonitor.Requirement getRequirement(long entryBytes) {
+    return new SpaceMonitor.Requirement(getRequiredBytes(entryBytes), lastSnapshotBytes);
+  }
+
   private long getReservedBytes() {
     return recordBytes + (isProvisional ? 0 : lastSnapshotBytes) + laterEntryBytes;
   }

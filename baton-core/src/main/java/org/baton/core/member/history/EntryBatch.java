@@ -1,6 +1,5 @@
 package org.baton.core.member.history;
 
-import org.baton.core.slot.ExecutedSlot;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.Closeable;
@@ -12,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.baton.core.block.Block;
+import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.storage.record.ArchivedSlot;
 import org.baton.core.storage.segment.ArchiveReader.Entry;
@@ -101,7 +101,10 @@ public final class EntryBatch implements Closeable {
 
   /** Also omits the entries that follow once the objects take over {@code maxHeapBytes}. */
   void readEntries(
-      List<HistoryEntry> target, ByteBufAllocator allocator, long maxDecompressedBytes, long maxHeapBytes)
+      List<HistoryEntry> target,
+      ByteBufAllocator allocator,
+      long maxDecompressedBytes,
+      long maxHeapBytes)
       throws IOException {
     for (ArchivePosition position = start; end.isAfter(position); ) {
       if (heapBytes > maxHeapBytes) {

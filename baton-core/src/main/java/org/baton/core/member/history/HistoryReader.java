@@ -1,6 +1,5 @@
 package org.baton.core.member.history;
 
-import org.baton.core.platform.Platform;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBufAllocator;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
+import org.baton.core.platform.Platform;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Generation;
 import org.baton.core.system.LocalMember;
@@ -221,7 +221,10 @@ public final class HistoryReader {
         () -> {
           try (reply) {
             reply.readEntries(
-                entries, allocator, decompresses ? (MAX_EXPANSION - 1L) * maxBatchBytes : 0, maxHeapBytes);
+                entries,
+                allocator,
+                decompresses ? (MAX_EXPANSION - 1L) * maxBatchBytes : 0,
+                maxHeapBytes);
           }
         },
         _ -> {
@@ -229,7 +232,9 @@ public final class HistoryReader {
             batch.entries = entries;
             heapLimitedBytes =
                 Math.clamp(
-                    reply.estimateFittingBytes(maxHeapBytes / 4 * 3), MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+                    reply.estimateFittingBytes(maxHeapBytes / 4 * 3),
+                    MIN_BATCH_BYTES,
+                    MAX_BATCH_BYTES);
             batchBytes = Math.min(batchBytes, heapLimitedBytes);
             if (reply.isTruncated()) {
               truncateAt(batch, entries.getLast().position());

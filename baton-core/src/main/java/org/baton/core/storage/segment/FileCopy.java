@@ -95,7 +95,9 @@ public final class FileCopy {
       throws IOException {
     Function<ArchivePosition, HistoryFile> files =
         start -> new HistoryFile(archive.getName(), start, retiredSeconds);
-    return files.apply(copySegment(input, archive, _ -> TEMPORARY_HISTORY_NAME, files.andThen(HistoryFile::getName)));
+    return files.apply(
+        copySegment(
+            input, archive, _ -> TEMPORARY_HISTORY_NAME, files.andThen(HistoryFile::getName)));
   }
 
   /** Writes all of {@code entry} but its format version and the preceding position. */
@@ -121,13 +123,21 @@ public final class FileCopy {
 
   /** Returns the segment's start. */
   private static ArchivePosition copySegment(
-      InputStream input, Archive archive, Function<ArchivePosition, String> temporaryNames, Function<ArchivePosition, String> fileNames)
+      InputStream input,
+      Archive archive,
+      Function<ArchivePosition, String> temporaryNames,
+      Function<ArchivePosition, String> fileNames)
       throws IOException {
     DataInputStream data = new DataInputStream(input);
     ArchivePosition start = ArchivePosition.readFrom(data);
     int version = data.readInt();
     try (RecordWriter writer =
-        RecordWriter.create(archive.getDisk(), archive.getSegmentName(start), start, version, temporaryNames.apply(start))) {
+        RecordWriter.create(
+            archive.getDisk(),
+            archive.getSegmentName(start),
+            start,
+            version,
+            temporaryNames.apply(start))) {
       ArchivePosition position = start;
       while (data.readBoolean()) {
         ArchiveReader.Entry entry = readEntry(data, position, version);

@@ -1,0 +1,78 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.RestartScripts.FOREVER;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.RestartScripts.listArchiving;
+import static org.baton.simulator.RestartScripts.runScript;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
+import java.util.List;
+import org.baton.core.storage.segment.HistoryFile;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.disk.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Another program fills the disks of archive members. */
+final class FullDiskTest {
+  @Test
+  void restartOnFullDisksDeletesHistory() {
+    runScript(
+        ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(3, 64 << 10)),
+        cluster -> {
+          List<SimulatedDisk> disks =
+              cluster.getMembers().stream().map(cluster.getDirectories()::getFiles).toList();
+          awaitCondition(
+              cluster,
+              () -> disks.stream().allMatch(it -> countHistoryFiles(it) >= 4),
+              Duration.ofMinutes(2));
+          RestartScripts.losePower(cluster, cluster.listRunning());
+          for (SimulatedDisk disk : disks) {
+            disk.listFiles().stream().filter(it -> it.endsWith(".tmp")).forEach(disk::removeFile);
+            disk.setCapacityBytes(disk.getUsedBytes());
+          }
+
+          RestartScripts.restartAll(cluster);
+        });
+  }
+
+  /** The only spare member shares a host with another archive, or a zone if there are zones. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedMemberArchivesAgainOnlyOnceItsDiskHasSpace(boolean hasZones) {
+    ClusterSettings settings =
+        hasZones
+            ? RestartScripts.createSettings(4).withZoneCount(3)
+            : ClusterSettings.of(3)
+                .withHostCount(2)
+                .withArchive(new ClusterSettings.Archive(2, 1 << 20));
+    runScript(
+        settings.withSnapshotBytes(400_000),
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(3));
+          SimulatedMember full = cluster.getMembers().get(1);
+          assertThat(listArchiving(cluster)).contains(full);
+          cluster.getFaults().fillDisk(full, 100_000, FOREVER);
+          awaitCondition(cluster, () -> !isArchiving(cluster, full), TIMEOUT);
+
+          cluster.runUntil(() -> isArchiving(cluster, full), TIMEOUT);
+          assertThat(isArchiving(cluster, full)).as("the full member archives").isFalse();
+
+          cluster.getFaults().liftAll();
+          awaitCondition(cluster, () -> isArchiving(cluster, full), Duration.ofSeconds(5));
+        });
+  }
+
+  private static boolean isArchiving(Cluster cluster, SimulatedMember member) {
+    return listArchiving(cluster).contains(member);
+  }
+
+  private static long countHistoryFiles(SimulatedDisk disk) {
+    return disk.listFiles().stream().filter(it -> it.endsWith(HistoryFile.SUFFIX)).count();
+  }
+}
