@@ -56,7 +56,7 @@ final class OutageTest {
         1,
         cluster -> {
           var load = new OpenLoopLoad(cluster, messagesPerSecond, cluster.getMembers().getLast());
-          long minCount = messagesPerSecond * 95 / 100;
+          long minCount = messagesPerSecond * 95L / 100;
           cluster.runFor(Duration.ofSeconds(1));
           assertThat(countMessagesOfNextSecond(cluster)).isGreaterThan(minCount);
           isolateLastHosts(cluster, HOST_COUNT / 2, Duration.ofSeconds(4));
