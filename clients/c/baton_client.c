@@ -2,6 +2,7 @@
 #include "baton_client.h"
 
 #include <errno.h>
+#include <inttypes.h>
 #include <poll.h>
 #include <stdarg.h>
 #include <stdio.h>
@@ -49,6 +50,11 @@ enum {
   WELCOME = 65,
 };
 
+typedef struct {
+  uint64_t cumulative_bytes; // The size of all sends up to this one.
+  uint64_t payload_hash;     // 0 unless it is an unnamed message.
+} send_record;
+
 // A name that the connection owns or is opening, as far as the returned events tell.
 typedef struct {
   uint64_t opening_sequence; // 0 unless an opening is unanswered.
@@ -68,8 +74,10 @@ struct baton_member {
   size_t output_size, frame_start;
 
   uint64_t send_buffer_bytes, last_sequence, accepted_sequence;
-  // A ring with the size of all sends up to each sequence number, from the last accepted one.
-  uint64_t *cumulative_bytes;
+  // Below this bound, a sequence number after the last one still names a refused send.
+  uint64_t refused_end;
+  // A ring by sequence number, from the last accepted send to the last pending or refused one.
+  send_record *sends;
   size_t ring_size;
   int unanswered_count;
 
@@ -355,8 +363,8 @@ baton_result baton_connect(const baton_options *options, baton_member **member) 
   created->input_capacity = CHUNK_BYTES;
   created->input = malloc(created->input_capacity);
   created->ring_size = 1024;
-  created->cumulative_bytes = calloc(created->ring_size, sizeof(uint64_t));
-  if (created->input == NULL || created->cumulative_bytes == NULL) {
+  created->sends = calloc(created->ring_size, sizeof(send_record));
+  if (created->input == NULL || created->sends == NULL) {
     return set_error(created, BATON_CLOSED, "NO_MEMORY: cannot allocate the buffers");
   }
   if (options->socket_path == NULL || options->group == NULL) {
@@ -373,7 +381,7 @@ void baton_close(baton_member *member) {
       close(member->descriptor);
     }
     free(member->input);
-    free(member->cumulative_bytes);
+    free(member->sends);
     free(member->names);
     free(member);
   }
@@ -458,6 +466,9 @@ static bool decode_send_result(baton_member *member, field_reader *body, baton_e
   } else {
     event->code = read_string(body);
     event->count = member->last_sequence - event->sequence + 1;
+    if (member->refused_end <= member->last_sequence) {
+      member->refused_end = member->last_sequence + 1;
+    }
     member->last_sequence = event->sequence - 1;
     remove_refused_openings(member);
   }
@@ -569,13 +580,13 @@ baton_result baton_receive_event(baton_member *member, int timeout_millis, baton
                          "PROTOCOL_VIOLATION: a frame of type %d is malformed or unexpected", type);
 }
 
-static uint64_t get_cumulative_bytes(const baton_member *member, uint64_t sequence) {
-  return member->cumulative_bytes[sequence & (member->ring_size - 1)];
+static send_record *get_send(const baton_member *member, uint64_t sequence) {
+  return &member->sends[sequence & (member->ring_size - 1)];
 }
 
 bool baton_has_capacity(const baton_member *member, size_t payload_bytes) {
-  uint64_t pending_bytes = get_cumulative_bytes(member, member->last_sequence) -
-                           get_cumulative_bytes(member, member->accepted_sequence);
+  uint64_t pending_bytes = get_send(member, member->last_sequence)->cumulative_bytes -
+                           get_send(member, member->accepted_sequence)->cumulative_bytes;
   return payload_bytes <= BATON_MAX_MESSAGE_BYTES &&
          pending_bytes + payload_bytes + NAMED_OVERHEAD_BYTES + MAX_NAME_BYTES <=
              member->send_buffer_bytes;
@@ -583,18 +594,44 @@ bool baton_has_capacity(const baton_member *member, size_t payload_bytes) {
 
 static bool grow_ring(baton_member *member) {
   size_t size = 2 * member->ring_size;
-  uint64_t *ring = calloc(size, sizeof *ring);
+  send_record *ring = calloc(size, sizeof *ring);
   if (ring == NULL) {
     return false;
   }
   for (uint64_t sequence = member->accepted_sequence; sequence <= member->last_sequence;
        sequence++) {
-    ring[sequence & (size - 1)] = get_cumulative_bytes(member, sequence);
+    ring[sequence & (size - 1)] = *get_send(member, sequence);
   }
-  free(member->cumulative_bytes);
-  member->cumulative_bytes = ring;
+  free(member->sends);
+  member->sends = ring;
   member->ring_size = size;
   return true;
+}
+
+static uint64_t mix_word(uint64_t hash, uint64_t word) {
+  hash = (hash ^ word) * UINT64_C(0x9e3779b97f4a7c15);
+  return hash ^ hash >> 32;
+}
+
+// Recognizes the repetition of a refused message without a copy of it. The result is never 0.
+static uint64_t hash_payload(const char *payload, size_t size) {
+  uint64_t lanes[4] = {size}; // Their multiplications overlap.
+  uint64_t words[4] = {0};
+  while (size > 0) {
+    if (size >= sizeof words) {
+      memcpy(words, payload, sizeof words);
+      payload += sizeof words;
+      size -= sizeof words;
+    } else {
+      memcpy(words, payload, size);
+      size = 0;
+    }
+    lanes[0] = mix_word(lanes[0], words[0]);
+    lanes[1] = mix_word(lanes[1], words[1]);
+    lanes[2] = mix_word(lanes[2], words[2]);
+    lanes[3] = mix_word(lanes[3], words[3]);
+  }
+  return mix_word(mix_word(mix_word(mix_word(0, lanes[0]), lanes[1]), lanes[2]), lanes[3]) | 1;
 }
 
 // Sends a frame that takes the next sequence number. `name` is NULL in a SEND.
@@ -613,8 +650,17 @@ static baton_result put_send(baton_member *member, int type, const char *name, u
   if (sequence - member->accepted_sequence == member->ring_size && !grow_ring(member)) {
     return set_error(member, BATON_INVALID, "NO_MEMORY: too many sends have no result");
   }
-  member->cumulative_bytes[sequence & (member->ring_size - 1)] =
-      get_cumulative_bytes(member, sequence - 1) + payload_bytes +
+  send_record *record = get_send(member, sequence);
+  uint64_t hash = type == SEND ? hash_payload(payload, payload_bytes) : 0;
+  if (sequence < member->refused_end && record->payload_hash != 0 && record->payload_hash != hash) {
+    return set_error(member, BATON_INVALID,
+                     "UNHANDLED_REFUSAL: send %" PRIu64 " was refused; repeat its payload, or call "
+                     "baton_discard_refused_numbers, first",
+                     sequence);
+  }
+  record->payload_hash = hash;
+  record->cumulative_bytes =
+      get_send(member, sequence - 1)->cumulative_bytes + payload_bytes +
       (type == SEND ? SEND_OVERHEAD_BYTES : NAMED_OVERHEAD_BYTES + name_bytes);
   member->last_sequence = sequence;
   begin_frame(member, type);
@@ -684,6 +730,7 @@ baton_result baton_discard_refused_numbers(baton_member *member) {
   if (result != BATON_OK) {
     return result;
   }
+  member->refused_end = 0;
   begin_frame(member, DISCARD_REFUSED);
   return end_frame(member);
 }

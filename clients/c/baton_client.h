@@ -111,6 +111,10 @@ baton_result baton_open_name(baton_member *member, const char *name);
 baton_result baton_send_named(baton_member *member, const char *name, uint64_t number,
                               const void *payload, size_t payload_bytes);
 baton_result baton_retire_name(baton_member *member, const char *name);
+
+// Gives up the sends of all BATON_REFUSED events so far that were not repeated: their sequence
+// numbers, and their numbers under a name. Until then, only its repetition takes the sequence
+// number of a refused unnamed message. Any other send is BATON_INVALID, with UNHANDLED_REFUSAL.
 baton_result baton_discard_refused_numbers(baton_member *member);
 
 // The answer is BATON_BARRIER_PASSED or BATON_CALL_FAILED, with `request_id` as its id.

@@ -83,6 +83,20 @@ static void test_lone_founder_refuses_pipelined_sends(void) {
   REQUIRE(baton_get_next_sequence(members[0]) == 1 && baton_has_capacity(members[0], 10000));
 }
 
+static void test_only_its_repetition_takes_the_id_of_a_refused_send(void) {
+  REQUIRE(baton_send_message(members[0], state + 1, 10000) == BATON_INVALID);
+  REQUIRE(has_error(0, "UNHANDLED_REFUSAL: send 1 was refused"));
+  REQUIRE(baton_open_name(members[0], "gateway") == BATON_INVALID);
+  REQUIRE(baton_send_message(members[0], state, 10000) == BATON_OK);
+  REQUIRE(await_event(0, BATON_REFUSED, false).count == 1);
+
+  REQUIRE(baton_send_message(members[0], state, 10000) == BATON_OK);
+  REQUIRE(baton_send_message(members[0], state, 9999) == BATON_INVALID);
+  REQUIRE(has_error(0, "UNHANDLED_REFUSAL: send 2 was refused"));
+  REQUIRE(await_event(0, BATON_REFUSED, false).count == 1);
+  REQUIRE(baton_discard_refused_numbers(members[0]) == BATON_OK);
+}
+
 static void test_joiner_restores_the_snapshot(void) {
   REQUIRE(baton_request_read_barrier(members[1], 5) == BATON_OK);
   baton_event event = await_event(1, BATON_CALL_FAILED, false);
@@ -207,6 +221,7 @@ int main(int argument_count, char **arguments) {
     }
     connect_member(0, arguments[1]);
     test_lone_founder_refuses_pipelined_sends();
+    test_only_its_repetition_takes_the_id_of_a_refused_send();
     connect_member(1, arguments[2]);
     test_joiner_restores_the_snapshot();
     test_barrier_follows_an_accepted_message();

@@ -31,3 +31,18 @@ tell that from the application's own repetition. `test_refusal_lists_no_send_of_
 A send with the very bytes of the first refused send counts as its repetition, so the client keeps each payload until its result. The send buffer bounds that.
 
 **Tests.** `test_only_its_repetition_takes_the_id_of_a_refused_send` replaces the expected failure. The test of a handler's send at each call now demands the exception at the last one.
+
+## The C client
+
+A model that read the manual inferred the same bug: after `BATON_REFUSED`, any send took the refused id, so a stored id named another message. The C client now reserves those ids too.
+
+| Choice | Reason |
+| --- | --- |
+| It keeps a 63-bit hash of each payload, not a copy | A copy needs up to the whole send buffer. A collision only misses the program's mistake |
+| Only unnamed messages reserve their ids | `resolve` is only for them, and the daemon guards the numbers of a name |
+| The existing `baton_discard_refused_numbers` frees the ids | No new call. Unlike Python's, it takes no event, so it gives up every refusal that has been returned |
+
+**Cost.** 33 ns for 200 B and 83 µs for 1 MiB, in the sender, in three runs of a loop over random bytes with `gcc -O2`. One lane instead of four took 60 ns and 286 µs. The rate through a daemon was not timed again.
+A program that gives up refused messages needs that call.
+
+**Test.** `test_only_its_repetition_takes_the_id_of_a_refused_send` in C fails without the fix.
