@@ -41,8 +41,8 @@ final class NextRelease {
                   + " List<LevelChange> changes, long groupId) { this(level, releases, changes, groupId, 0); }"),
           new SourcePatch(
               "state/Transition",
-              "editor.startSwap(start.proposal());",
-              "{ editor.startSwap(start.proposal()); features = new Features(features.level(),"
+              "editor.startSwap(start.proposal(), current.getLevel());",
+              "{ editor.startSwap(start.proposal(), current.getLevel()); features = new Features(features.level(),"
                   + " features.releases(), features.changes(), features.groupId(), orderedIndex); }"));
 
   private NextRelease() {}
