@@ -103,3 +103,16 @@ A faster failover made `moduleThatBlocksTheThreadFor50MsIsRefused` fail. With mo
 had passed its trial. The module made each leader slow, so the leader was demoted first, and its successor began a new comparison. That went on for up to 17 s, until a leader had one window in which the handlers took under a third of its thread, or no time left.
 
 We first let every regression abort the swap at once. A module that orders nothing was then called too slow, instead of getting the trial's reason, and two tests failed. Now only a regression with an occupied thread does not wait. All of 80 seeds abort, and the test has twelve. We did not also judge the handlers' share over the whole trial, because no seed needed it.
+
+
+## Evidence that a change of leader lost
+
+A shift in timing made seed 10 of that test commit the module again. It deposes each leader before that has three windows, so the trial lasts until one leader is lucky. Three kinds of luck showed, one after another:
+
+| The leader passed it | Change |
+| --- | --- |
+| In its first window, with a baseline of 150 ms that the module had caused on a node whose usage had not arrived | A window that is on time only by its baseline counts once the probed nodes have answered |
+| As undecided, 5 s after the trial's start and 0.5 s after its own election | Each leader has the 5 s. If none decides, the swap's timeout aborts it |
+| After a window with 45% of a thread, and one with 30%, which cancelled it | A module that has occupied a thread counts as doing so until its share is below a sixth |
+
+We did not keep an occupied thread for the whole trial, because a cold jar may take a third of its first 125 ms.

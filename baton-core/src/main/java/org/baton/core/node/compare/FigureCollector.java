@@ -84,10 +84,15 @@ final class FigureCollector {
     return sum == null ? 0 : sum.toRate(sum.uploadBytes);
   }
 
-  /** Tells whether the module's handlers took over a third of {@code periodNanos} on some node. */
-  boolean occupiesThread(long periodNanos) {
+  /**
+   * Tells whether the module's handlers took over a third of {@code periodNanos} on some node.
+   *
+   * @param hasOccupied they did so in the period before, and must now have fallen to half of that
+   */
+  boolean occupiesThread(long periodNanos, boolean hasOccupied) {
+    int divisor = hasOccupied ? 6 : 3;
     return totals.values().stream()
-        .anyMatch(it -> 3 * it.handlerNanos > Math.max(it.elapsedNanos, periodNanos));
+        .anyMatch(it -> divisor * it.handlerNanos > Math.max(it.elapsedNanos, periodNanos));
   }
 
   ModuleComparison.Figures createFigures(String module) {

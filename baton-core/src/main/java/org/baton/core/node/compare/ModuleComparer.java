@@ -217,6 +217,8 @@ public final class ModuleComparer {
     }
     if (verdict == null && trial != null && trialJudges.isEmpty()) {
       startJudges(swap);
+      // A module that makes each leader slow must not pass because their evidence was lost.
+      shadowEndNanos = Math.max(shadowEndNanos, platform.nanoTime());
     } else if (verdict == null && trial != null) {
       Optional<String> regression =
           swap.modules().stream().flatMap(spec -> streamRegression(spec, isWorking)).findFirst();
@@ -349,7 +351,11 @@ public final class ModuleComparer {
       boolean isFullyProbed =
           requireNonNull(roster).getVoters().stream()
               .allMatch(node -> probedNodes.contains(node) || !judge.mayDependOn(node.id()));
-      judge.closeWindow(history.listStalls(judge::mayDependOn, nowNanos), isFullyProbed, nowNanos);
+      judge.closeWindow(
+          history.listStalls(judge::mayDependOn, nowNanos),
+          isFullyProbed,
+          probedNodes.size(),
+          nowNanos);
     }
   }
 

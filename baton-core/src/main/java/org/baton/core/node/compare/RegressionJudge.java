@@ -186,11 +186,14 @@ final class RegressionJudge {
    * Judges the window, and starts the next.
    *
    * @param isFullyProbed each round has reached every node on which the candidate may depend
+   * @param probedCount the number of nodes that the last round has probed
    */
-  void closeWindow(ProbeHistory.Stalls stalls, boolean isFullyProbed, long nowNanos) {
+  void closeWindow(
+      ProbeHistory.Stalls stalls, boolean isFullyProbed, int probedCount, long nowNanos) {
     Figures baseline = getBaseline(window);
     // Handlers that occupy the thread delay the other module and the probes too.
-    boolean occupiesThread = window.candidate().occupiesThread(nowNanos - window.startNanos());
+    boolean occupiesThread =
+        window.candidate().occupiesThread(nowNanos - window.startNanos(), hasOccupiedThread);
     long baselineNanos =
         occupiesThread && trialBaseline == null ? 0 : MICROSECONDS.toNanos(baseline.p99Micros());
     long limitNanos = baselineNanos + declaredLatencyNanos + timerSlackNanos + MAX_ADDED_NANOS;
@@ -224,7 +227,12 @@ final class RegressionJudge {
       total = new Period(nowNanos);
     }
     hasOccupiedThread = occupiesThread;
-    wasOnTime = !samples.isEmpty() && !isLateWindow;
+    // The candidate may have raised the baseline itself, on a node whose usage is still unknown.
+    boolean isBaselineDoubtful =
+        repliedNodeIds.size() < probedCount
+            && isWidespread(
+                it -> it.getDelayNanos() > limitNanos - baselineNanos, MAX_LATE_FRACTION);
+    wasOnTime = !samples.isEmpty() && !isLateWindow && !isBaselineDoubtful;
     lastLimitNanos = limitNanos;
     lackedInstance = false;
     samples.clear();
