@@ -13,3 +13,5 @@ The fourth showed when the second fix had no effect: the drained member still be
 
 **Cost.** If index 1 is trimmed, `oldest` takes at least two rounds over the archives instead of one, and each reads a part of one segment. Several paused members in a row
 delay a subscriber for longer, because their timeouts now double. A former archive whose disk hangs still makes a trimmed start wait.
+
+**Rerun** on real processes: the four scripts (a moved archive, a failed disk, dead hosts, and 600 ms) and their controls held once each.

@@ -18,3 +18,5 @@
   - A position in a generation that the lineage no longer lists still gets `HISTORY_TRIMMED` with index 0.
   - Within one generation, history that only a crashed archive has, because no successor has copied it yet, counts as trimmed. This is from reading the code.
   - `HISTORY_ABANDONED` has index 0 if the lineage never listed the position's generation. The group knows no shared index then.
+- **Rerun** on real processes: the four scripts (a force, 32 rejoins, 32 restarts, and 40 gateway restarts) and their controls held once each.
+  The absent holder has run only in the simulator.

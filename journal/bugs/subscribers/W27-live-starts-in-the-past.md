@@ -10,3 +10,4 @@
 - **Tests.** `ReaderTest.liveSubscriberOfACutOffArchiveStartsAfterEveryDeliveredMessage` starts after index 65 instead of 91 without the fix.
   `liveSubscriberStartsAtAnArchiveWhoseCallbackBlocks` guards the rejected design. Random runs with readers now check live starts too; seeds 1 to 4 did not find this bug.
 - **Cost.** One barrier for each live start, which fails without a majority. Each durable slot adds one store and one check of an empty queue.
+- **Rerun** on real processes: the script and its control held once each, with four subscriptions under the fault.
