@@ -14,3 +14,4 @@
 | A new name for `end` after each link | A new file format, for an order that two commands give |
 
 **Test.** `LinkedBackupTest.marksExceedTheSegmentsUnlessTheyAreLinkedFirst` runs both orders. It shows the cause and the remedy, and does not read the manual.
+With the new commands and links of 20 ms, the finder's script took 54 consistent backups, and the last one restarted.

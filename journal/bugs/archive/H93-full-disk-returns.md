@@ -15,6 +15,7 @@ After the fix of L34, that still happened with two archives and a spare on the o
 | A failure until the space exists | One huge message, or a state that has shrunk, would keep a working disk failed for ever |
 | The same, for at most 10 minutes | Chosen |
 
-**Test.** `FullDiskTest.replacedMemberArchivesAgainOnlyOnceItsDiskHasSpace`. Both cases failed before the fix.
+**Test.** `FullDiskTest.replacedMemberArchivesAgainOnlyOnceItsDiskHasSpace`. Both cases failed before the fix. On real processes, the scripts with zones, with a drain and with two archives passed once each, and so did two controls.
+With three archives and a spare on the host of another, the script still reports two copies: by [the limit for each host](../../decisions/archive-hosts.md), the failed archive keeps its position. It started no new archive.
 
 **What remains.** A disk that stays full is tried once in 10 minutes, and after each start of its member, which costs one such episode. A member of 0.4.0 returns as before.

@@ -9,6 +9,6 @@ An entry with one small message takes about 1.5 kB of objects, and a reader and 
 
 **Failed first.** Batches of at most a 256th of the heap, in stored bytes, needed no feedback. They also shrank the batches of large messages, and two laggards of `LostGapTest` then installed a view 27 and 37 ms too late.
 
-**Test.** `RetainedMemoryTest.batchesFromTheHistoryFitTheHeap`. Before the fix, 4,936 small messages arrived at once in a heap of 8 MiB.
+**Test.** `RetainedMemoryTest.batchesFromTheHistoryFitTheHeap`. Before the fix, 4,936 small messages arrived at once in a heap of 8 MiB. The script that showed the bug passed once, for 160 s, and so did its control.
 
 **Cost.** With small messages and a heap below about 1 GiB, the batches are smaller, and only one is read ahead.

@@ -10,3 +10,4 @@
 A trim at every start was rejected: it would delete history for a member that then never runs, and would miss a disk that fills during the wait.
 
 **Test.** `FullDiskTest.restartOnFullDisksDeletesHistory`. Its first version passed without the fix, because a start deletes the spare segment, which freed enough space.
+The script that showed the bug passed once, and so did its control.
