@@ -8,6 +8,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [What an application can do to Baton's threads](decisions/application-threads.md)
 - [When a message is accepted](decisions/archive-acceptance.md)
 - [The archive's file format](decisions/archive-format.md)
+- [No host has a majority of the archives](decisions/archive-hosts.md)
 - [Backlogs under overload](decisions/backlog-control.md)
 - [The baseline](decisions/baseline.md)
 - [One batch interval](decisions/batching.md)
@@ -23,15 +24,19 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Start-up time of operator commands](decisions/command-startup.md)
 - [Comparisons with the baseline, the peers and the relay](decisions/comparisons.md)
 - [Block compression](decisions/compression.md)
+- [What the fixes of 0.5.0 cost on the message path](decisions/cost-of-the-fixes-of-0.5.0.md)
 - [What the fixes of 0.3.0 cost on the data path](decisions/cost-of-the-fixes.md)
+- [Credit after an outage](decisions/credit-after-an-outage.md)
 - [The data path: one lane per voter, ordered by cuts](decisions/data-path.md)
 - [400 members on one machine](decisions/dense-machines.md)
+- [An index of the data directory](decisions/directory-index.md)
 - [Delivering only what is durable](decisions/durable-delivery.md)
 - [A reader knows what is durable (W20, W21, L6)](decisions/durable-marks.md)
 - [Who proposes slots, and what an order module owns](decisions/endorser.md)
 - [Epochs and rounds](decisions/epochs-and-rounds.md)
 - [Eviction](decisions/eviction.md)
 - [Records that can gain fields](decisions/evolvable-records.md)
+- [A swap names the modules that it expects](decisions/expected-modules.md)
 - [Failure detectors](decisions/failure-detectors.md)
 - [Feature levels](decisions/feature-levels.md)
 - [Figures of earlier releases](decisions/figures-of-earlier-releases.md)
@@ -41,6 +46,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Founding is a one-time act](decisions/founding-authorization.md)
 - [Founding](decisions/founding.md)
 - [Gaps, and one reader of the history](decisions/gaps.md)
+- [How a frame names its group](decisions/group-identity.md)
 - [Shutting down the whole group](decisions/group-shutdown.md)
 - [Group time and ticks](decisions/group-time.md)
 - [The cost of measuring](decisions/harness-cost.md)
@@ -55,6 +61,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Restart from a local checkpoint](decisions/local-checkpoints.md)
 - [The local socket](decisions/local-socket.md)
 - [Logging that cannot block](decisions/logging.md)
+- [Counting the runs that a multicast module loses](decisions/lost-runs.md)
 - [The mechanisms and the size of the core, recounted](decisions/mechanism-counts.md)
 - [The daemon's config file and its graceful leave](decisions/member-daemon.md)
 - [The member's JVM](decisions/member-jvm.md)
@@ -74,6 +81,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [One round of the log for a durable message](decisions/one-round.md)
 - [One wake-up for each member and slot](decisions/one-wake-up.md)
 - [How slots, votes and decisions travel](decisions/order-overlay.md)
+- [How a setting's command knows that it is done](decisions/ordered-settings.md)
 - [Latency of some of the senders](decisions/overload-limits.md)
 - [Goodput through probes, takeovers and recovered hosts](decisions/overload-recovery.md)
 - [Services that jars define](decisions/own-services.md)
@@ -85,8 +93,10 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [The read barrier](decisions/read-barrier.md)
 - [No relays at 40 nodes](decisions/relays.md)
 - [Repair that cannot overload a link](decisions/repair.md)
+- [Repeated openings of a name on one connection](decisions/repeated-openings.md)
 - [One measure of slowness](decisions/response-times.md)
 - [Views on disk, and the restart](decisions/restart-from-disk.md)
+- [How waiting members poll](decisions/restart-polling.md)
 - [A restart needs no jar (H64, H69, H75, H77)](decisions/restart-without-jars.md)
 - [Review of level 2](decisions/review-of-level-2.md)
 - [A review of the short path](decisions/review-of-the-short-path.md)
@@ -100,7 +110,9 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A lagging node skips ahead](decisions/skipping-ahead.md)
 - [What a turn and a slot cost](decisions/slot-cost.md)
 - [Followers set the rate of slots too](decisions/slot-rate.md)
+- [Space for a vote](decisions/space-for-a-vote.md)
 - [The stages of a message](decisions/stage-latency.md)
+- [Where the history starts](decisions/start-of-the-history.md)
 - [Transfer of snapshots and jars](decisions/state-transfer.md)
 - [Members without state](decisions/stateless-members.md)
 - [Checks that could not fail](decisions/stricter-checks.md)
@@ -114,6 +126,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Where the time goes on 40 machines](decisions/time-on-40-machines.md)
 - [Transport: buffers and TLS throughput](decisions/transport-buffers.md)
 - [Transport: the event loop, stalls and handshakes](decisions/transport-connections.md)
+- [How a source shares its uploads](decisions/upload-turns.md)
 - [The cost of a frame, and what limits a group on one machine](decisions/wake-up-cost.md)
 - [Limits and weakened checks](decisions/weakened-checks.md)
 - [The window on hosts that keep pausing](decisions/window-on-noisy-hosts.md)
@@ -121,7 +134,10 @@ One file for each design decision, and for each bug. An id can name several bugs
 
 ## Bugs: api
 
+- [H100: with slow syncs, read barriers never completed](bugs/api/H100-slow-syncs-starve-barriers.md)
 - [H17: the delivery thread was replaced](bugs/api/H17-delivery-thread-is-replaced.md)
+- [L36: a named send threw, and was delivered](bugs/api/L36-named-send-throws-but-is-delivered.md)
+- [L39: a member reported a shutdown's last index, which it lacked](bugs/api/L39-gap-at-shutdown.md)
 - [L4: a send that fails halfway](bugs/api/L4-send-fails-halfway.md)
 - [O10: two different stateful applications can share a group (no fix is possible)](bugs/api/O10-different-applications.md)
 - [O35: short actions of send futures overlapped](bugs/api/O35-result-actions-overlap.md)
@@ -130,7 +146,10 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A reason combined one member's name with another's id](bugs/api/W15-node-named-as-member.md)
 - [W16: on a follower, `getStatus()` was older than the running `onView`](bugs/api/W16-status-older-than-view-callback.md)
 - [W22: a joiner ignored `archiveMembers`, and O44: spellings in the config file](bugs/api/W22-ignored-founding-settings.md)
+- [W37: under `LC_ALL=C`, commands printed `?` for other characters](bugs/api/W37-text-in-the-c-locale.md)
+- [W39: after `upgrade finalize`, one wrong clock of three set the group time](bugs/api/W39-wrong-clock-at-level-1.md)
 - [`SENDER_UNKNOWN` came from old state](bugs/api/W4-sender-unknown.md)
+- [W40: a lone founder's dry run made its wrong clock the group time](bugs/api/W40-dry-run-starts-group-time.md)
 - [The status and `onRoles` were wrong around joins and leaves](bugs/api/W5-status-and-roles.md)
 - [Monitoring hid outages](bugs/api/W6-hidden-outages.md)
 - [W9: a swap id with an unpaired surrogate split the replicated state](bugs/api/W9-unpaired-surrogate.md)
@@ -138,6 +157,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 
 ## Bugs: archive
 
+- [H103: a linked backup of a group's only archive could be invalid](bugs/archive/H103-linked-end-mark.md)
 - [H18: a jar larger than the free disk space stopped the group](bugs/archive/H18-jar-exceeds-free-space.md)
 - [A member could not terminate while a disk write hung](bugs/archive/H25-hung-disk-blocks-termination.md)
 - [H29: one full temporary directory blocked the restart](bugs/archive/H29-full-temporary-directory.md)
@@ -148,12 +168,15 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [One slot exceeded every disk, and the archive members replaced each other for good](bugs/archive/H42-slot-exceeds-small-disks.md)
 - [H63: a disk that filled before its segment did stopped the group for good](bugs/archive/H63-segment-fills-the-disk.md)
 - [Slow disks stopped delivery for good](bugs/archive/H9-slow-disks.md)
+- [H93: an archive with a full disk took its position back every 5 s](bugs/archive/H93-full-disk-returns.md)
 - [A restart delivered entries that were only in the page cache](bugs/archive/L11-failed-sync.md)
 - [The status listed a departure that a restart then changed](bugs/archive/L15-undurable-departure.md)
 - [L20: an aborted swap deleted an archive's history](bugs/archive/L20-aborted-swap-deletes-history.md)
 - [L25: a deletion could truncate a file of a backup](bugs/archive/L25-deletion-truncates-a-new-link.md)
 - [L28: a wrong wall clock deleted all history](bugs/archive/L28-wall-clock-deletes-history.md)
 - [A segment that was truncated under traffic still counted as synced](bugs/archive/L3-truncated-segment.md)
+- [L34: a drain put two of three archives on one host](bugs/archive/L34-archive-majority-on-one-host.md)
+- [L38: a removed node took a stable slot for durable](bugs/archive/L38-stable-slot-taken-for-durable.md)
 - [A second reader released the lock of the first](bugs/archive/O10-reader-locks.md)
 - [Small disks stopped the group or its restart](bugs/archive/O10-small-disks.md)
 - [A donor was evicted by its second slow snapshot](bugs/archive/O12-repeated-slow-snapshots.md)
@@ -167,11 +190,16 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [W17: `archive read --generation` ended early, with exit code 0](bugs/archive/W17-archive-read-ends-early.md)
 - [W19: after a forced restart, `archive read --generation` still ended early with exit code 0](bugs/archive/W19-archive-read-after-a-forced-restart.md)
 - [W23: nothing verified a file until it was needed](bugs/archive/W23-unverified-files.md)
+- [W26: one stale seed ended a subscription](bugs/archive/W26-subscriber-with-a-stale-seed.md)
+- [W30: the background verification missed the end of a finished file](bugs/archive/W30-verification-misses-the-end.md)
 - [`archive read` skipped retained messages, and refused intact ones](bugs/archive/W7-archive-read.md)
+- [Other writers deleted the temporary file of a running backfill](bugs/archive/backfill-temporary-file.md)
+- [An archive was safe to stop beside two failed disks that nothing wrote to](bugs/archive/safe-to-stop-beside-idle-failed-disks.md)
 
 ## Bugs: eviction
 
 - [An evicted member was never told](bugs/eviction/H10-evicted-member-not-told.md)
+- [H102: a stopped follower stayed for 7 s if its host then failed](bugs/eviction/H102-follower-outlasts-its-host.md)
 - [A leave just after a silent crash ended a group of three](bugs/eviction/H19-leave-after-silent-crash.md)
 - [A hung joiner kept all others out of a view of one](bugs/eviction/H20-hung-second-member.md)
 - [A leave just after a follower stopped ended a memory-only group](bugs/eviction/H33-leave-beside-stopped-follower.md)
@@ -205,9 +233,11 @@ One file for each design decision, and for each bug. An id can name several bugs
 
 ## Bugs: flow
 
+- [H101: three readers kept an archive to themselves](bugs/flow/H101-three-readers-occupy-an-archive.md)
 - [Callbacks that waited for capacity or for another thread's send stopped the group](bugs/flow/H13-waiting-callbacks.md)
 - [A lagging node took the lead, and kept joiners out](bugs/flow/H14-lagging-node.md)
 - [Large messages were repeated while their copies were queued](bugs/flow/H15-repeated-copies.md)
+- [H16: batches from the history filled the heap](bugs/flow/H16-fetched-batches.md)
 - [H16: polling `whenTerminated()` filled the heap](bugs/flow/H16-polled-futures.md)
 - [Retained blocks filled the heap](bugs/flow/H16-retained-block-overhead.md)
 - [Tiny sends filled the daemon's heap](bugs/flow/H16-tiny-sends.md)
@@ -216,6 +246,8 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Slow callbacks that sent built an unbounded backlog](bugs/flow/H61-slow-callbacks-that-send.md)
 - [H83: deliveries stop on a dense machine once most members read the history](bugs/flow/H83-history-readers-stall-a-dense-machine.md)
 - [H84: a new leader granted the whole window to every sender](bugs/flow/H84-overload-seed-120.md)
+- [The goodput collapsed after an outage](bugs/flow/H90-collapse-after-an-outage.md)
+- [With a history of the default size, no lagging reader caught up](bugs/flow/H91-long-history-starves-readers.md)
 - [Overloads that miss speed targets](bugs/flow/O10-overload-misses.md)
 - [Several slow members of one host never caught up](bugs/flow/O10-slow-members-of-one-host.md)
 - [A slow member was evicted by another host's limit](bugs/flow/O2-foreign-limit.md)
@@ -232,8 +264,23 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Quiet senders waited behind large messages](bugs/flow/O42-large-messages.md)
 - [Hosts do not catch up after a capped link (open)](bugs/flow/O48-no-catch-up-on-narrow-links.md)
 - [A joiner that lagged by 5 s never entered the view](bugs/flow/O5-lagging-joiner.md)
+- [A rise of the round trip throttled an almost idle group](bugs/flow/O52-round-trip-lowers-the-floor.md)
+- [A deposed delegate refused sends with a false `NO_MAJORITY`](bugs/flow/W35-deposed-delegate-refuses-sends.md)
 - [Repetitions and fenced messages used up a sender's credit for good](bugs/flow/credit-of-dropped-runs.md)
+- [An overload's queues delayed the demotion of a slow host](bugs/flow/overload-delays-a-demotion.md)
+- [The first probe of the target delay measured the senders' ramp-up](bugs/flow/ramp-up-distorts-the-first-probe.md)
 - [A crashed leader's last checkpoint ended the suspension of slow modules](bugs/flow/stale-checkpoint-ends-suspension.md)
+
+## Bugs: membership
+
+- [L32: frames of another group or generation took effect](bugs/membership/L32-second-group.md)
+
+## Bugs: operations
+
+- [W28: `config set` and `undrain` said "done" without being ordered](bugs/operations/W28-setting-done-without-ordering.md)
+- [W29: dead archives were "synced" and "safe to stop", and the page said "healthy" beside a failed one](bugs/operations/W29-claims-without-a-majority.md)
+- [W38: what the page and `report.html` said wrongly](bugs/operations/W38-the-page-and-the-report.md)
+- [`names retire` reported "not confirmed" for a request without effect](bugs/operations/names-retire-unknown-without-effect.md)
 
 ## Bugs: restart
 
@@ -259,6 +306,9 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [H77: one slow disk delays a restart that the others could complete](bugs/restart/H77-slow-disk-delays-a-restart.md)
 - [H8: a restored member reported index 0](bugs/restart/H8-restored-member-reports-no-position.md)
 - [H85: a restart's first view listed one directory as two voters](bugs/restart/H85-founder-listed-twice.md)
+- [H86: polls saturated the founder, and a large group did not restart](bugs/restart/H86-polls-saturate-the-founder.md)
+- [H87: all joiners downloaded the snapshot from one donor at once](bugs/restart/H87-one-donor-serves-all-joiners.md)
+- [H94: a restart on full disks waited beside history that it could delete](bugs/restart/H94-full-disks-with-history.md)
 - [L1: one directory counted for two members](bugs/restart/L1-one-directory-one-member.md)
 - [L13: the last member to leave had the only copy](bugs/restart/L13-last-member.md)
 - [L14: old copies of a whole host formed a second group](bugs/restart/L14-old-copy-of-a-host.md)
@@ -271,6 +321,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [L26: a repeated founder formed a second group](bugs/restart/L26-repeated-founder.md)
 - [L27: a lone founder accepted messages on one disk](bugs/restart/L27-founder-accepts-on-one-disk.md)
 - [L29: a hung disk counted as an answer](bugs/restart/L29-hung-disk-answers.md)
+- [L33: an emptied founder and its emptied seeds founded a second group](bugs/restart/L33-emptied-seeds-found-second-group.md)
 - [L6: a restart mixed two histories of release 0.1.0 or 0.2.0](bugs/restart/L6-histories-without-founders.md)
 - [Histories had no identity](bugs/restart/L6-history-identity.md)
 - [A lagging member skipped a message after its source archive was rebuilt](bugs/restart/L7-reused-archive-name.md)
@@ -278,6 +329,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [O34: the checker took a reverted forced generation for an ancestor](bugs/restart/O34-checker-and-reverted-generations.md)
 - [R2: a member stayed in an old view once](bugs/restart/R2-member-stays-in-an-old-view.md)
 - [W14: a restart said that no intact view record had answered, although two had](bugs/restart/W14-restart-denies-intact-records.md)
+- [W36: `getStatus()` had view 0 and no modules during a checkpoint's replay](bugs/restart/W36-status-in-a-checkpoint-replay.md)
 - [A subscriber reported trimmed history at a restart, although nothing was trimmed](bugs/restart/subscriber-at-an-empty-slot.md)
 
 ## Bugs: restart jars
@@ -312,14 +364,22 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A slot that is not durable pins a full node's backlog](bugs/shared-memory/H76-undurable-slot-pins-the-backlog.md)
 - [Undurable slots fill a full node's log](bugs/shared-memory/H78-undurable-slots-fill-a-full-node.md)
 - [Full logs stalled the group, and failed delegates](bugs/shared-memory/H81-full-log.md)
+- [A returning archive cannot get the slots that hung disks left undurable](bugs/shared-memory/H82-undurable-snapshot.md)
+- [H88: slow joins gave a host two nodes, and running joiners were evicted as exited](bugs/shared-memory/H88-two-nodes-on-one-host.md)
+- [A majority stops for good, because members pin the space of the next slot](bugs/shared-memory/H89-full-log-blocks-the-vote.md)
 - [A node discarded its log for a paused voter](bugs/shared-memory/L10-paused-voter.md)
+- [L31: a successor promised less than its node had voted for](bugs/shared-memory/L31-successor-forgets-votes.md)
 - [A slow host with a full directory throttled the group](bugs/shared-memory/O25-slow-full-host.md)
 
 ## Bugs: socket
 
 - [Socket clients were evicted for slow snapshots and restores](bugs/socket/H11-socket-snapshot-allowances.md)
 - [Hung joiners became the majority](bugs/socket/H47-hung-joiners.md)
+- [H96: valid socket clients were disconnected or blocked](bugs/socket/H96-valid-clients-disconnected-or-blocked.md)
+- [H97: the C client ended on a non-blocking descriptor](bugs/socket/H97-c-client-on-a-non-blocking-descriptor.md)
 - [L17: an interrupted read of the Python client](bugs/socket/L17-python-interrupted-receive.md)
+- [L37: the example gateway dropped orders after a power loss](bugs/socket/L37-gateway-sends-unsynced-orders.md)
+- [L40: after a shutdown, a half-close or SIGTERM dropped a lagging client's backlog](bugs/socket/L40-daemon-drops-backlog.md)
 - [L5: an interrupted write of the Python client](bugs/socket/L5-python-interrupted-send.md)
 - [The local socket answered BUSY after a disconnect during a snapshot](bugs/socket/O10-busy-after-disconnect.md)
 - [The daemon cut off a leaving client](bugs/socket/O13-leaving-client-cut-off.md)
@@ -328,6 +388,13 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A slow socket client was evicted as stalled](bugs/socket/O26-slow-socket-client.md)
 - [The local socket refused sends against its documented rule](bugs/socket/O7-socket-backpressure.md)
 - [W18: a signal handler's send was reported as refused, and delivered](bugs/socket/W18-python-handler-send-reported-refused.md)
+- [W24: a name's result described another request](bugs/socket/W24-results-of-another-ownership.md)
+
+## Bugs: subscribers
+
+- [H98: a subscriber never starts](bugs/subscribers/H98-subscriber-never-starts.md)
+- [W25: retained history is reported as trimmed, and `oldest` skips it](bugs/subscribers/W25-retained-history-reported-as-trimmed.md)
+- [W27: `live()` starts in the past](bugs/subscribers/W27-live-starts-in-the-past.md)
 
 ## Bugs: swap
 
@@ -337,16 +404,26 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [H2: a module that echoes its messages stopped the group](bugs/swap/H2-echoing-module.md)
 - [H26: a null in a swap request terminated the member](bugs/swap/H26-null-in-a-swap-request.md)
 - [H38: `swap(null)` terminated the member](bugs/swap/H38-null-swap-request.md)
+- [H92: an automatic rollback to a deleted jar stopped the group](bugs/swap/H92-rollback-to-deleted-jar.md)
+- [H95: each takeover restarted a swap's shadow and its deadline](bugs/swap/H95-takeover-restarts-shadow.md)
+- [L35: a shadow's sample replaced an accepted named order](bugs/swap/L35-sample-enters-live-log.md)
 - [O10: stuck module code kept its thread](bugs/swap/O10-stuck-module-threads.md)
 - [O36: a swap to `direct` completed with 36 members](bugs/swap/O36-direct-above-32-members.md)
 - [O38: a local failure of `grid` rolls it back in a small group](bugs/swap/O38-grid-fails-on-one-small-host.md)
 - [O4: a correct module was rolled back, and faulty ones stayed](bugs/swap/O4-wrong-rollbacks.md)
+- [O55: a delegate's wrong clock aborted every signed swap](bugs/swap/O55-delegate-clock-aborts-swaps.md)
 - [O8: valid jars and certificates were refused](bugs/swap/O8-refused-jars-and-certificates.md)
 - [O9: `module verify` passed a module that fails late](bugs/swap/O9-late-module-fault.md)
 - [Members did not start beside SLF4J 1.7 or Netty 4.1, and Netty's logging could block](bugs/swap/O9-library-versions.md)
+- [S5: a rollback activated a jar that only a removed authority had signed](bugs/swap/S5-rollback-to-revoked-jar.md)
 - [W1: an order module that orders nothing passed its trial](bugs/swap/W1-trial-without-its-leader.md)
 - [W2: a repeated swap request had a wrong outcome](bugs/swap/W2-repeated-requests.md)
 - [W3: rollbacks installed the wrong module](bugs/swap/W3-wrong-rollback-target.md)
+- [W31: a command through a lagging member undid a completed swap](bugs/swap/W31-stale-status-undoes-swap.md)
+- [W32: a call reached another version of a service](bugs/swap/W32-call-reaches-other-version.md)
+- [W33: a multicast module that lost runs passed with a good p99](bugs/swap/W33-lost-runs-are-no-samples.md)
+- [W34: a rollback left a shadow running, and a repeated swap kept the old declared latency](bugs/swap/W34-shadow-and-declared-latency.md)
+- [W41: one wrong clock ended a module's probation](bugs/swap/W41-wrong-clock-ends-probation.md)
 - [W8: a full history dropped the newest automatic rollback](bugs/swap/W8-history-drops-newest-rollback.md)
 - [`module verify` depended on real time](bugs/swap/verify-on-a-busy-machine.md)
 
@@ -359,6 +436,8 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [O16: a damaged handshake ended a join](bugs/transport/O16-damaged-handshake-is-refused.md)
 - [O19: members with a large certificate could not connect](bugs/transport/O19-large-certificate.md)
 - [Three assumptions about Linux were wrong](bugs/transport/O45-kernel-assumptions.md)
+- [O54: each exit left a native library, and subscribers' packets had another class](bugs/transport/O54-native-library-and-traffic-class.md)
 - [S1: swaps used other credentials than TLS](bugs/transport/S1-two-sets-of-credentials.md)
 - [S2: a starting member ran jars without an operator's signature](bugs/transport/S2-unsigned-jars-at-start.md)
 - [S3: key usage, and connections of a removed authority](bugs/transport/S3-certificate-usage-and-revocation.md)
+- [S4: a subscription outlived the member's authority, certificate and key](bugs/transport/S4-subscription-outlives-authority.md)
