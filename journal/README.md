@@ -327,6 +327,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A lagging member skipped a message after its source archive was rebuilt](bugs/restart/L7-reused-archive-name.md)
 - [O14: a founder that stopped before its first view could not found again](bugs/restart/O14-founder-cannot-found-again.md)
 - [O34: the checker took a reverted forced generation for an ancestor](bugs/restart/O34-checker-and-reverted-generations.md)
+- [O53: the manual promised restarts that need a force, and contradicted itself](bugs/restart/O53-manual-promises-restarts.md)
 - [R2: a member stayed in an old view once](bugs/restart/R2-member-stays-in-an-old-view.md)
 - [W14: a restart said that no intact view record had answered, although two had](bugs/restart/W14-restart-denies-intact-records.md)
 - [W36: `getStatus()` had view 0 and no modules during a checkpoint's replay](bugs/restart/W36-status-in-a-checkpoint-replay.md)

@@ -3,7 +3,7 @@
 **Question.** The fixes of L31, L32, L35, H89, H90, W29 and W33 each add a little work to a frame, a run, a slot or a turn. What does that cost together?
 
 **Method.** `four_hosts.json` without its events and for 30 s: 40 members on four hosts, 300,000 FIX messages/s of 395 B that compress 2.96 times, with TLS and three archives.
-483c7667 and 86ec5051 ran alternately on an otherwise idle machine of 32 cores. Every run delivered the full rate, and broke no invariant. Each exited with 3, for a missed limit that we did not look up.
+483c7667 and 86ec5051 ran alternately on an otherwise idle machine of 32 cores. Every run delivered the full rate, and broke no invariant. Each exited with 3, which means a missed limit: by the code, because the file requires a check of `swap_atomicity`, and no swap ran.
 *Wait* is the time for which the machine's CPUs waited for the host's.
 
 | Pair | Build | p50 | p99 | CPU-s per million deliveries | Wait | Refused sends |

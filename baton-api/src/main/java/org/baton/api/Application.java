@@ -69,9 +69,10 @@ public interface Application {
 
   /**
    * Replaces the state with a complete snapshot. Called once on a joining member, before any other
-   * callback. The first delivery has the index {@code index + 1}. A member that restarts the group
-   * restores its archived snapshot, and then receives the archived messages and events again.
-   * Without {@link #hasState}, the snapshot is empty.
+   * callback, except after {@link #findCheckpoint}: then only if the replay fails. The first
+   * delivery has the index {@code index + 1}. A member that restarts the group restores its
+   * archived snapshot, and then receives the archived messages and events again. Without {@link
+   * #hasState}, the snapshot is empty.
    */
   default void restore(long index, InputStream snapshot) throws IOException {
     if (snapshot.read() >= 0) {

@@ -53,10 +53,10 @@ public final class Baton {
   }
 
   /**
-   * Starts a member that joins an existing group through {@link MemberConfig#seeds()}. Returns at
-   * once; {@link Member#whenJoined()} completes when the member can send. With a data directory
-   * that has been used, the member also contacts its last view, and takes part in a restart from
-   * disk if the group has stopped.
+   * Starts a member that joins an existing group through {@link MemberConfig#seeds()}. It waits
+   * only for its data directory, for up to 5 s; {@link Member#whenJoined()} completes when the
+   * member can send. With a data directory that has been used, the member also contacts its last
+   * view, and takes part in a restart from disk if the group has stopped.
    *
    * @throws java.io.UncheckedIOException if the bind address or the data directory is unavailable
    */

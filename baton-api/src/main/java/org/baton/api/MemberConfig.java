@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  *     it sets others before the group's first swap
  * @param credentials empty if TLS and operator authorization are disabled
  * @param sendBufferBytes the limit on bytes sent but not yet accepted
- * @param retentionBytes the limit on the memory for lagging members. In a memory-only group, three
- *     members keep up to this much history, and a member that lags by three quarters of it is
- *     evicted
+ * @param retentionBytes the limit on the memory for lagging members. In a memory-only group, each
+ *     delegate and standby keeps up to this much history, and a member that lags by three quarters
+ *     of it is evicted
  * @param dataDirectory where this member keeps its views and its archive; empty if memory-only
  * @param archiveMembers how many members of a new group archive, or {@link
  *     #AUTOMATIC_ARCHIVE_MEMBERS}; a joiner that sets another number than the group's is refused. A
