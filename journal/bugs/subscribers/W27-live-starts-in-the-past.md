@@ -4,7 +4,9 @@
   other members had delivered before `subscribe`. With paused delegates it was 5,285.
 - **Cause.** The answering archive bound `LIVE` to its own end. Its only guard was that some slot had become durable there within 1 s, which holds for any lag.
 - **Fix.** The archive requests a read barrier for each `LIVE` request, and answers once the slots before that barrier are durable in its `HistoryFeed`.
-  The wait ends with `Unavailable` when nothing has become durable for 1 s. The wire is unchanged, so it protects level 2 at each upgraded archive.
+  Only the subscriber's timeout, which doubles, ends that wait. The wire is unchanged, so it protects level 2 at each upgraded archive.
+- **A regression.** The first version ended the wait when nothing had become durable for 1 s, and each retry requested a new barrier. A model that tested it showed that
+  no live subscriber started with syncs of 1.4 s. `ReaderTest.liveSubscriberStartsWhileEachSyncTakesOver1Second` shows it.
 - **Rejected.** `Member.readBarrier` completes on the delivery thread, so an archive with a blocked callback would have served no live subscriber.
   Asking a majority of the archives for their ends needs a connection to each, and they learn of durability later than the fastest member.
 - **Tests.** `ReaderTest.liveSubscriberOfACutOffArchiveStartsAfterEveryDeliveredMessage` starts after index 65 instead of 91 without the fix.

@@ -168,6 +168,20 @@ class ReaderTest {
   }
 
   @Test
+  void liveSubscriberStartsWhileEachSyncTakesOver1Second() {
+    runScript(
+        RestartScripts.createSettings(3),
+        cluster -> {
+          for (SimulatedMember member : cluster.listActive()) {
+            cluster.getFaults().slowDisk(member, Duration.ofMillis(1400), RestartScripts.FOREVER);
+          }
+          cluster.runFor(PERIOD);
+
+          cluster.await(cluster.getReaders().checkLiveStart(cluster.listActive(), TIMEOUT));
+        });
+  }
+
+  @Test
   void groupAtLevel1RefusesSubscribers() {
     runScript(
         WITH_HISTORY.withRelease(new Release("old", 1, 1)),

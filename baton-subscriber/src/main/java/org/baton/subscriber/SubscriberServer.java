@@ -283,7 +283,8 @@ public final class SubscriberServer {
         } else {
           sendEntries(reply, batch, memoryByteCount);
         }
-      } else if (!isArchiving || !head.isCurrent()) {
+      } else if (!isArchiving || (!head.isCurrent() && barrierSequence == 0)) {
+        // A barrier may need several slow syncs, so only the subscriber's timeout ends its wait.
         sendUnavailable(isArchiving ? "nothing becomes durable there" : "it does not archive");
       } else if (cursor.kind() == HistoryCursor.Kind.LIVE && !hasPassedBarrier(head)) {
         awaitEntries(head, scheduler.nanoTime());
