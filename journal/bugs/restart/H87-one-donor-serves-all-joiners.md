@@ -32,3 +32,7 @@ The 23 real members restarted in 39 s with new archive members and old joiners, 
 up to three copies. The order is now that of the joiner's admission. It also ended a turn when the last chunk was sent. With 3 MiB of state, most of each
 transfer was then uncounted, and the founder's host sent 8 of 11 copies.
 A learner that had failed as a donor was also avoided after its promotion, so with restores of over 10 s a host's members joined one by one.
+
+**A regression of this fix**, found by a model that tested it. With the first learner's disk frozen during its download, the host's other joiners waited without a timeout,
+because only the restore had one. A learner whose download stalls while a write is pending now refuses its waiting joiners, and the next learner downloads.
+`StateTransferTest.secondLearnerOfAHostReplacesOneWhoseDiskHangs` fails without that. A disk that is slow, but never stalls the download, still delays the host's other joiners.

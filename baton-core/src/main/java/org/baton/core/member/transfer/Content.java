@@ -72,6 +72,11 @@ final class Content {
     return storedChunks.get(chunkIndex);
   }
 
+  /** Tells whether a received chunk has yet to reach the disk. */
+  boolean isWritePending() {
+    return !receivedChunks.equals(storedChunks);
+  }
+
   boolean isComplete() {
     return failure == null && getStoredPrefix() >= chunkCount;
   }

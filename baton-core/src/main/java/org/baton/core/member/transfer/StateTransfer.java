@@ -76,7 +76,7 @@ public final class StateTransfer implements ProtocolModule {
   private @Nullable Attempt attempt;
   private long entrySlot = -1;
   private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
-  private long restoreDeadlineNanos = Long.MAX_VALUE;
+  private long delayDeadlineNanos = Long.MAX_VALUE;
   private int refusalCount;
   private boolean isDeferred;
   private boolean isLeaving;
@@ -159,7 +159,7 @@ public final class StateTransfer implements ProtocolModule {
         && (attempt == null || joinerEntrySlot >= entrySlot)
         && !isDeferred
         && !isLeaving
-        && clock.getNanos() < restoreDeadlineNanos;
+        && clock.getNanos() < delayDeadlineNanos;
   }
 
   private void startAttempt() {
@@ -200,6 +200,10 @@ public final class StateTransfer implements ProtocolModule {
   }
 
   private void replaceDonor(Download.Failure failure, String reason) {
+    if (failure == Download.Failure.STALLED && requireNonNull(attempt).content().isWritePending()) {
+      // This member's disk may hang, so the joiners that wait for it need another donor.
+      delayDeadlineNanos = clock.getNanos();
+    }
     Peer failedDonor = endAttempt(reason);
     boolean isLearner = requireNonNull(membership).learners().contains(failedDonor);
     selector.markFailed(failedDonor, isLearner);
@@ -229,7 +233,7 @@ public final class StateTransfer implements ProtocolModule {
   }
 
   private void restore(Content content) {
-    restoreDeadlineNanos = clock.getNanos() + MAX_WAIT_NANOS;
+    delayDeadlineNanos = clock.getNanos() + MAX_WAIT_NANOS;
     InputStream snapshot =
         content.openStream(() -> protocolExecutor.execute(() -> content.fail("it was restored")));
     try {

@@ -209,6 +209,21 @@ class StateTransferTest {
   }
 
   @Test
+  void secondLearnerOfAHostReplacesOneWhoseDiskHangs() {
+    TestMember donor = createDonor(30 * Spool.CHUNK_BYTES);
+    List<TestMember> joiners = startJoiners(donor, "a", "a", "a");
+    joiners.getFirst().member.backgroundDelayNanos = Duration.ofDays(1).toNanos();
+
+    assertRestoresFrom(joiners.get(1), donor);
+    assertRestoresFrom(joiners.get(2), donor);
+
+    assertThat(joiners.getFirst().isRestored()).isFalse();
+    assertThat(countSentSnapshots(joiners.get(1))).isEqualTo(1);
+    joiners.forEach(it -> it.transfer.close());
+    donor.transfer.close();
+  }
+
+  @Test
   void learnerWhoseRestoreWasSlowIsADonorOnceItVotes() {
     TestMember donor = createDonor(100);
     List<TestMember> joiners = startJoiners(donor, "a", "a", "a");
