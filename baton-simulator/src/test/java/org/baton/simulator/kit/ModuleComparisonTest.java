@@ -468,13 +468,23 @@ final class ModuleComparisonTest {
 
   /** The module adds 50 ms after the second swap. */
   @ParameterizedTest
-  @CsvSource({"0, 50, false", "50, 0, false", "50, 5, true", "0, 0, true"})
+  @CsvSource({
+    "0, 0, 50, false",
+    "0, 50, 0, false",
+    "5, 50, 0, false",
+    "0, 50, 5, true",
+    "5, 50, 10, true",
+    "0, 0, 0, true"
+  })
   void probationUsesTheLastLatencyThatARepeatedSwapDeclares(
-      int firstMillis, int secondMillis, boolean isRolledBack) {
+      int moduleMillis, int firstMillis, int secondMillis, boolean isRolledBack) {
     Scripts.assertPasses(
         3,
         cluster -> {
-          SwapRequest request = createRequest(cluster, TOTAL_ORDER);
+          SwapRequest request =
+              createModule(TOTAL_ORDER)
+                  .createRequest(
+                      cluster, SWAP, Map.of("declared_ms", Integer.toString(moduleMillis)));
           SwapRequest first = request.withDeclaredLatency(Duration.ofMillis(firstMillis));
           SwapRequest second =
               request.withId("repeated").withDeclaredLatency(Duration.ofMillis(secondMillis));

@@ -256,10 +256,27 @@ public final class ModuleComparer {
     for (ModuleSpec spec : swap.modules()) {
       ModuleSpec current = requireNonNull(state).deployment().getInstallation(spec.kind()).spec();
       var judge = new RegressionJudge(current, spec, null, timerSlack, platform.nanoTime());
-      judge.declareLatency(swap.proposal().declaredLatencyNanos());
+      judge.declareLatency(getRequestedLatencyNanos(swap, spec));
       trialJudges.put(spec.kind(), judge);
     }
     timer.schedule(0);
+  }
+
+  /**
+   * A repeated swap that declares no latency inherits the active module's. Its comparison, which
+   * the probation reads, would otherwise have only what the module declares itself.
+   */
+  private long getRequestedLatencyNanos(PendingSwap swap, ModuleSpec spec) {
+    Installation active = requireNonNull(state).deployment().getInstallation(spec.kind());
+    long requestedNanos = swap.proposal().declaredLatencyNanos();
+    return requestedNanos == 0 && spec.equals(active.spec())
+        ? active.trial().map(this::getDeclaredLatencyNanos).orElse(0L)
+        : requestedNanos;
+  }
+
+  private long getDeclaredLatencyNanos(ModuleComparison firstTrial) {
+    SwapHistory swaps = requireNonNull(state).deployment().history();
+    return MICROSECONDS.toNanos(swaps.getDeclaredLatencyMicros(firstTrial));
   }
 
   /** The end is replicated, so a new leader continues the probation. */
@@ -282,8 +299,7 @@ public final class ModuleComparer {
         new RegressionJudge(
             installation.fallback(), installation.spec(), evidence.current(), timerSlack, nowNanos);
     // A module that replaces itself keeps the baseline and the end of its first trial.
-    SwapHistory swaps = requireNonNull(state).deployment().history();
-    judge.declareLatency(MICROSECONDS.toNanos(swaps.getDeclaredLatencyMicros(evidence)));
+    judge.declareLatency(getDeclaredLatencyNanos(evidence));
     long endNanos = nowNanos + PROBATION_NANOS - Math.clamp(ageNanos, 0, PROBATION_NANOS);
     probations.put(kind, new Probation(installation.installationId(), endNanos, judge));
     timer.scheduleIfIdle(0);
