@@ -15,3 +15,8 @@ See [the decision](../../decisions/lost-runs.md). The trial of an order module a
 We also expected a trial without a shadow to refuse the module. That ends after its first window, and leaves it to the probation.
 
 **Cost.** A call and a branch for each batch, and for each append. During a trial or probation, also one small object for each batch. A node of 0.4.0 reports no losses.
+
+**A regression of this fix**, found by a model that tested it. A module that held its runs for 300 ms in a set was rolled back: each resend of a held batch counted as another offer, and only one was appended.
+A resend of a batch that is not yet missing now needs no append of its own. Letting one append settle all offers of its batch would have hidden each loss that a resend repairs.
+Three cases of `RunLossCounterTest` fail without the change. During a trial or probation, each offer and append now scans the pending offers, of which there are at most 256.
+A module that both merges resends and appends later batches before a held one can still be charged with a loss.

@@ -18,8 +18,13 @@ final class RunLossCounter {
   /** Further batches are not counted. */
   private static final int MAX_OFFERS = 256;
 
-  /** {@code timestampMicros} identifies the batch, whose bytes must not be retained. */
-  private record Offer(long sequence, long timestampMicros, long offerNanos) {}
+  /**
+   * One call of the module with a batch.
+   *
+   * @param timestampMicros identifies the batch, whose bytes must not be retained
+   * @param isDuplicate the module may still hold the batch, so it need not append it again
+   */
+  private record Offer(long sequence, long timestampMicros, long offerNanos, boolean isDuplicate) {}
 
   private final ArrayDeque<Offer> offers = new ArrayDeque<>();
   private long lastSequence;
@@ -28,7 +33,9 @@ final class RunLossCounter {
 
   void recordOffer(long timestampMicros, long nowNanos) {
     if (offers.size() < MAX_OFFERS) {
-      offers.add(new Offer(++lastSequence, timestampMicros, nowNanos));
+      boolean isDuplicate =
+          offers.stream().anyMatch(it -> it.timestampMicros() == timestampMicros && !isMissing(it));
+      offers.add(new Offer(++lastSequence, timestampMicros, nowNanos, isDuplicate));
     }
   }
 
@@ -39,6 +46,7 @@ final class RunLossCounter {
         iterator.remove();
         lastAppendedSequence = Math.max(lastAppendedSequence, offer.sequence());
         appendedCount++;
+        offers.removeIf(it -> it.isDuplicate() && isMissing(it));
         return;
       }
     }
@@ -63,8 +71,10 @@ final class RunLossCounter {
 
   private long getMissingNanos(long nowNanos) {
     Offer oldest = offers.peek();
-    return oldest != null && oldest.sequence() < lastAppendedSequence
-        ? nowNanos - oldest.offerNanos()
-        : 0;
+    return oldest != null && isMissing(oldest) ? nowNanos - oldest.offerNanos() : 0;
+  }
+
+  private boolean isMissing(Offer offer) {
+    return offer.sequence() < lastAppendedSequence;
   }
 }
