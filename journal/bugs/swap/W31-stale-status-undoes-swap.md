@@ -18,3 +18,5 @@ because only a swap to exactly the failed spec was aborted. The expectation cove
 **Cost.** The operator repeats a rejected command. At level 2 such a request takes 250 ms longer, and a swap or rollback that commits between the member's check and the request's commit can still be undone.
 
 **Left.** `--remove NAME` through a lagging member may say that no such component is active. That changes nothing.
+
+A contacted member of 0.4.0 drops the expected modules, so a command through it can still undo a swap. A model that tested the fix showed that.
