@@ -36,3 +36,6 @@ A learner that had failed as a donor was also avoided after its promotion, so wi
 **A regression of this fix**, found by a model that tested it. With the first learner's disk frozen during its download, the host's other joiners waited without a timeout,
 because only the restore had one. A learner whose download stalls while a write is pending now refuses its waiting joiners, and the next learner downloads.
 `StateTransferTest.secondLearnerOfAHostReplacesOneWhoseDiskHangs` fails without that. A disk that is slow, but never stalls the download, still delays the host's other joiners.
+
+**A stale donor.** A model that tested this fix had a memory-only group evict the later joiners of a host, with restores of 8 s. The first joiner served them before it consumed its backlog, so they needed the history of two restores.
+A learner now takes its snapshot after the slots that it had queued at the request (`ManyJoinersTest.firstJoinerOfAHostConsumesItsBacklogBeforeItServesTheOthers`). If that takes over 2 s, the joiner asks a voter.

@@ -7,12 +7,14 @@ import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
+import org.baton.checker.history.HistoryEvent;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.FixedModule;
 import org.baton.simulator.cluster.Cluster;
@@ -68,6 +70,34 @@ final class ManyJoinersTest {
                   .toList());
 
           assertThat(receivedBytes).containsOnlyKeys(hosts);
+        });
+  }
+
+  /** A snapshot from before that backlog would double the history that they need. */
+  @Test
+  void firstJoinerOfAHostConsumesItsBacklogBeforeItServesTheOthers() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(6).withHostCount(3),
+        cluster -> {
+          List<SimulatedMember> host =
+              List.of(cluster.getMembers().get(2), cluster.getMembers().get(5));
+          host.forEach(it -> cluster.getFaults().crash(it, false));
+          cluster.runFor(Duration.ofSeconds(5));
+          List<SimulatedMember> joiners = new ArrayList<>();
+          for (SimulatedMember crashed : host) {
+            joiners.add(cluster.getFaults().restart(crashed));
+            cluster.getFaults().blockConsumer(joiners.getLast(), Duration.ofSeconds(4));
+            cluster.runFor(Duration.ofMillis(300));
+          }
+          cluster.runFor(Duration.ofSeconds(3));
+          long lastIndex = Scripts.getLeader(cluster).getApplication().getLastIndex();
+
+          awaitCondition(cluster, joiners.getLast()::isActive, TIMEOUT);
+
+          assertThat(joiners.getLast().readHistory().getEvents(HistoryEvent.Restored.class))
+              .singleElement()
+              .satisfies(it -> assertThat(it.index()).isGreaterThanOrEqualTo(lastIndex));
         });
   }
 

@@ -89,6 +89,8 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort, Checkpoint
 
   private volatile MessagePosition origin = MessagePosition.NONE;
   private volatile boolean restored;
+  private volatile boolean joined;
+  private long lastAddedSlot;
   private volatile boolean stopped;
   private boolean isLeaveRequested;
   private @Nullable Termination stopCause;
@@ -97,7 +99,6 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort, Checkpoint
   // Confined to the delivery thread.
   private final BlockReader reader = new BlockReader();
   private long nextIndex = 1;
-  private boolean joined;
   private boolean hasDroppedCallback;
 
   /** The node's log can overrun the backlog of a member that has terminated. */
@@ -132,6 +133,9 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort, Checkpoint
 
   synchronized void addSlots(List<ExecutedSlot> newSlots) {
     backlog.addSlots(newSlots);
+    if (!joined && !newSlots.isEmpty()) {
+      lastAddedSlot = newSlots.getLast().getSlotIndex();
+    }
     if (restored) {
       wakeIfIdle();
     }
@@ -184,6 +188,11 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort, Checkpoint
   @Override
   public boolean isFarBehind() {
     return backlog.isReadingHistory();
+  }
+
+  @Override
+  public synchronized long getLearnerBacklogEnd() {
+    return joined ? 0 : lastAddedSlot;
   }
 
   @Override

@@ -138,7 +138,10 @@ final class SnapshotDonor {
     Entry entry = new Entry(transfer.createContent(new ContentKey.Export(lastSnapshotId)), minSlot);
     entries.put(lastSnapshotId, entry);
     expiryTimer.scheduleIfIdle(IDLE_TIMEOUT_NANOS / 4);
-    application.runBetweenSlots(minSlot, (state, position) -> takeSnapshot(entry, state, position));
+    // A learner's state is as old as its restore took, and the joiner's restore would add to that.
+    long slotIndex = Math.max(minSlot, application.getLearnerBacklogEnd());
+    application.runBetweenSlots(
+        slotIndex, (state, position) -> takeSnapshot(entry, state, position));
     return entry;
   }
 

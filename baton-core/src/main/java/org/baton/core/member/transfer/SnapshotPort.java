@@ -16,6 +16,11 @@ public interface SnapshotPort {
   /** Tells whether the application reads its next slots from the archives. */
   boolean isFarBehind();
 
+  /** Returns the last slot of a learner's backlog, or 0 once the application is in a view. */
+  default long getLearnerBacklogEnd() {
+    return 0;
+  }
+
   /** Runs {@code task} on the delivery thread, once the state includes {@code minSlot}. */
   void runBetweenSlots(long minSlot, BiConsumer<Application, SnapshotPosition> task);
 
