@@ -20,3 +20,5 @@
   - `HISTORY_ABANDONED` has index 0 if the lineage never listed the position's generation. The group knows no shared index then.
 - **Rerun** on real processes: the four scripts (a force, 32 rejoins, 32 restarts, and 40 gateway restarts) and their controls held once each.
   The absent holder has run only in the simulator.
+
+`ForeignHistoryTest.abandonedGenerationThatPrecedesTheLineageIsNotRead` restarts 33 times to leave the lineage. At level 3 the group now still knows that generation, and rightly refuses its directory, so the test runs at level 2, with the same assertions.

@@ -183,6 +183,26 @@ public class JarSwapTest extends GroupTestBase {
     assertThat(rotation.member().getStatus().modules()).contains(rotation.spec());
   }
 
+  /** The signature omits the expected modules, so they must not make a request do anything else. */
+  @Test
+  void expectationThatIsAddedAfterTheSignatureCanOnlyPreventTheSwap(@TempDir Path directory)
+      throws Exception {
+    Rotation rotation = retainJarOfOldAuthority(directory);
+    Member member = rotation.member();
+    List<ModuleSpec> modules = member.getStatus().modules();
+    ModuleSpec target = ModuleSpec.of(ModuleKind.TOTAL_ORDER, "multi-paxos");
+
+    SwapRequest wrong =
+        rotation.sign(SwapRequest.of(target)).withExpectedModules(List.of(rotation.spec()));
+    completeSwap(member, SwapRecord.State.REJECTED, wrong);
+    assertThat(member.getStatus().modules()).isEqualTo(modules);
+
+    SwapRequest current = rotation.sign(SwapRequest.of(target)).withExpectedModules(modules);
+    assertThat(member.swap(current).join())
+        .returns(SwapRecord.State.COMPLETED, SwapRecord::state)
+        .returns(List.of(target), SwapRecord::modules);
+  }
+
   /** A group that trusts two authorities. Only the old one has signed the jar of {@code spec}. */
   private record Rotation(Member member, ModuleSpec spec, Credentials operator, String authority) {
     SwapRequest sign(SwapRequest request) {

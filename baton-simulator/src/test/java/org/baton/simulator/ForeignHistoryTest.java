@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import org.baton.core.platform.Release;
 import org.baton.core.storage.record.ArchivedMessages;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -212,11 +213,13 @@ final class ForeignHistoryTest {
     assertThat(indexes).containsExactly(recoveredIndex.get());
   }
 
+  /** At level 2 the lineage has 32 generations. With its 1,024 at level 3, this takes minutes. */
   @Test
   void abandonedGenerationThatPrecedesTheLineageIsNotRead() {
-    SimulatedDisk abandoned = createAbandonedDirectory(1);
+    ClusterSettings settings = FIVE_ARCHIVES.withRelease(new Release("previous", 1, 2));
+    SimulatedDisk abandoned = createAbandonedDirectory(settings, 1);
     runScript(
-        FIVE_ARCHIVES,
+        settings,
         cluster -> {
           SimulatedMember absent = returnToBackup(cluster, abandoned);
           cluster.getWorkload().stop();
@@ -273,9 +276,14 @@ final class ForeignHistoryTest {
    * Runs with one seed are identical up to the first power loss, which is the time of the backup.
    */
   static SimulatedDisk createAbandonedDirectory(int restartCount) {
+    return createAbandonedDirectory(FIVE_ARCHIVES, restartCount);
+  }
+
+  private static SimulatedDisk createAbandonedDirectory(
+      ClusterSettings settings, int restartCount) {
     SimulatedDisk files = new SimulatedDisk();
     runScript(
-        FIVE_ARCHIVES,
+        settings,
         cluster -> {
           for (int count = 0; count < restartCount; count++) {
             restartAll(cluster);
