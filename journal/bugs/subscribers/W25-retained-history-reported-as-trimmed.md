@@ -16,7 +16,7 @@
 - **Not fixed.**
   - A restart at level 2 records no holders, so their history is reported as unavailable although one may run.
   - A position in a generation that the lineage no longer lists still gets `HISTORY_TRIMMED` with index 0.
-  - Within one generation, history that only a crashed archive has, because no successor has copied it yet, counts as trimmed. This is from reading the code.
+  - Within one generation, history that only a crashed archive has, because no successor has copied it yet, counts as trimmed. `SubscriberStartTest.doesNotSkipHistoryThatOnlyACrashedArchiveHolds` shows it, as an expected failure.
   - `HISTORY_ABANDONED` has index 0 if the lineage never listed the position's generation. The group knows no shared index then.
 - **Rerun** on real processes: the four scripts (a force, 32 rejoins, 32 restarts, and 40 gateway restarts) and their controls held once each.
   The absent holder has run only in the simulator.

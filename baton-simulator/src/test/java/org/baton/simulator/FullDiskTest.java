@@ -14,6 +14,7 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +66,43 @@ final class FullDiskTest {
 
           cluster.getFaults().liftAll();
           awaitCondition(cluster, () -> isArchiving(cluster, full), Duration.ofSeconds(5));
+        });
+  }
+
+  @KnownIssue(
+      value = "H93: a member forgets its shortage of space after 10 minutes, or when it restarts",
+      failure = ".*the member archives on its full disk.* to be false but was true")
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedMemberDoesNotArchiveWhileItsDiskStaysFull(boolean restarts) {
+    runScript(
+        ClusterSettings.of(3)
+            .withHostCount(2)
+            .withArchive(new ClusterSettings.Archive(2, 1 << 20))
+            .withSnapshotBytes(400_000),
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(3));
+          SimulatedMember full = cluster.getMembers().get(1);
+          assertThat(listArchiving(cluster)).contains(full);
+          cluster.getFaults().fillDisk(full, 100_000, FOREVER);
+          awaitCondition(cluster, () -> !isArchiving(cluster, full), TIMEOUT);
+          cluster.getWorkload().stop();
+          if (restarts) {
+            cluster.getFaults().crash(full, false);
+            cluster.runFor(Duration.ofSeconds(3));
+          }
+          SimulatedMember member = restarts ? cluster.getFaults().restart(full) : full;
+          awaitCondition(cluster, member::isActive, TIMEOUT);
+
+          cluster.runUntil(
+              () -> isArchiving(cluster, member), restarts ? TIMEOUT : Duration.ofMinutes(11));
+
+          assertThat(cluster.getDirectories().getFiles(member).getUsableBytes())
+              .isLessThan(400_000);
+          assertThat(isArchiving(cluster, member))
+              .as("the member archives on its full disk")
+              .isFalse();
+          cluster.getFaults().liftAll();
         });
   }
 

@@ -24,6 +24,7 @@ import org.baton.core.state.Setting;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +72,44 @@ class SubscriberStartTest {
           cluster.runFor(PERIOD);
           assertThat(returned.isArchiveMember()).isFalse();
           assertThat(readFromOldest(cluster)).isEqualTo(1);
+        });
+  }
+
+  @KnownIssue(
+      value = "W25: history of the current generation counts as trimmed while its holder is down",
+      failure = ".*first index while the holder is down.* to be less than or equal to: 1L")
+  @Test
+  void doesNotSkipHistoryThatOnlyACrashedArchiveHolds() {
+    runScript(
+        ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(1, 1 << 20)),
+        cluster -> {
+          cluster.runFor(PERIOD);
+          SimulatedMember holder = listArchiving(cluster).getFirst();
+          var drain = new Setting.HostDrain(holder.getSelf().host(), true);
+          assertThat(SettingScripts.requestSetting(cluster, holder, drain)).isEmpty();
+          awaitCondition(cluster, () -> !listArchiving(cluster).contains(holder), TIMEOUT);
+          cluster.getFaults().crash(holder, false);
+          cluster.runFor(PERIOD);
+          cluster.getWorkload().stop();
+          cluster.runFor(PERIOD);
+
+          // The index is 0 if the subscriber fails or waits instead of starting.
+          Subscription subscription = subscribeFromOldest(cluster);
+          CompletableFuture<Long> firstIndex =
+              subscription
+                  .whenStarted()
+                  .thenApply(_ -> subscription.getStatus().consumedIndex() + 1)
+                  .exceptionally(_ -> 0L);
+          cluster.runUntil(firstIndex::isDone, TIMEOUT);
+          subscription.close();
+
+          SimulatedMember returned = cluster.getFaults().restart(holder);
+          awaitCondition(cluster, returned::isActive, TIMEOUT);
+          cluster.runFor(PERIOD);
+          assertThat(readFromOldest(cluster)).as("first index once the holder runs").isEqualTo(1);
+          assertThat(firstIndex.getNow(0L))
+              .as("first index while the holder is down")
+              .isLessThanOrEqualTo(1);
         });
   }
 

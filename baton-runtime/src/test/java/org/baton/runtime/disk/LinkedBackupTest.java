@@ -17,6 +17,7 @@ import org.baton.core.storage.record.EndMark;
 import org.baton.core.storage.segment.Archive;
 import org.baton.core.storage.segment.ArchiveState;
 import org.baton.core.storage.segment.ArchiveWriter;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +110,19 @@ class LinkedBackupTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void marksExceedTheSegmentsUnlessTheyAreLinkedFirst(boolean linksMarksFirst) throws IOException {
+    assertThat(isLinkedMarkAfterSegments(linksMarksFirst)).isEqualTo(!linksMarksFirst);
+  }
+
+  @KnownIssue(
+      value = "H103: an end mark that is linked last is ahead of the linked segments",
+      failure = ".*backup looks truncated.* to be false but was true")
+  @Test
+  void backupThatLinksTheMarksLastDoesNotLookTruncated() throws IOException {
+    assertThat(isLinkedMarkAfterSegments(false)).as("backup looks truncated").isFalse();
+  }
+
+  /** Links the marks and the segments in separate slots, and compares their ends in the backup. */
+  private boolean isLinkedMarkAfterSegments(boolean linksMarksFirst) throws IOException {
     try (FileDisk disk = FileDisk.open(dataDirectory);
         var marks = new EndMark.Writer(disk);
         ArchiveWriter writer = new Archive(disk, "g1").createWriter(ArchivePosition.ORIGIN, 4000)) {
@@ -131,7 +145,7 @@ class LinkedBackupTest {
     }
 
     EndMark mark = EndMark.read(FileDisk.openReadOnly(backupDirectory)).orElseThrow();
-    assertThat(mark.isAfter(inspectArchive(backupDirectory).end())).isEqualTo(!linksMarksFirst);
+    return mark.isAfter(inspectArchive(backupDirectory).end());
   }
 
   @Test

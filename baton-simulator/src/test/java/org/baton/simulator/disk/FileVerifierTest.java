@@ -11,7 +11,9 @@ import java.util.List;
 import org.baton.core.platform.Disk;
 import org.baton.core.storage.segment.CorruptFileException;
 import org.baton.core.storage.segment.FileVerifier;
+import org.baton.core.storage.segment.HistoryFile;
 import org.baton.core.storage.segment.RecordFiles;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +54,29 @@ final class FileVerifierTest {
       }
     }
     assertThat(harmlessCount).isBetween(1, content.length);
+  }
+
+  @KnownIssue(
+      value = "W30: no successor shows where the last history file of a retired archive ends",
+      failure = ".*truncated file passes the verification.* to be false but was true")
+  @Test
+  void truncatedLastHistoryFileIsDamaged() throws IOException {
+    var fixture = new ArchiveFixture(new SimulatedDisk());
+    fixture.writeArchive(LAST_SLOT);
+    fixture.archive.retire(0);
+    String name =
+        fixture.disk.listFiles().stream()
+            .filter(it -> it.endsWith(HistoryFile.SUFFIX))
+            .max(String::compareTo)
+            .orElseThrow();
+    assertThat(countEntries(fixture)).isEqualTo(LAST_SLOT);
+
+    fixture.disk.truncateFile(name, fixture.disk.getSize(name) / 2);
+
+    assertThat(countEntries(fixture)).isLessThan(LAST_SLOT);
+    assertThat(isIntact(fixture.disk, name, 300))
+        .as("truncated file passes the verification")
+        .isFalse();
   }
 
   @Test
@@ -140,6 +165,19 @@ final class FileVerifierTest {
       return true;
     } catch (CorruptFileException _) {
       return false;
+    }
+  }
+
+  /** Returns the number of entries before the archive's end or its first damage. */
+  private static int countEntries(ArchiveFixture fixture) throws IOException {
+    int entryCount = 0;
+    try (var reader = fixture.archive.includeHistory().readAfterSlot(0)) {
+      while (reader.readNext() != null) {
+        entryCount++;
+      }
+      return entryCount;
+    } catch (CorruptFileException _) {
+      return entryCount;
     }
   }
 
