@@ -13,3 +13,9 @@ The same happened when one of three hosts had a failed disk or left, and when `a
 
 **Cost.** Three hosts cannot be drained. Two hosts have four default archives, not three. While one of three hosts has no working disk, its archive stays failed, so the crash of another archive member delays delivery until that is replaced.
 The leader applies the rule, so a group at level 2 has it whenever an upgraded member leads. A member of 0.4.0 still submits such a drain: the drained host then keeps its archive, and the command times out.
+
+**A regression of this fix.** A model that tested it stopped one of three hosts, as a rolling upgrade does, with snapshots of 20 s. The leave timed out after 10 s, and ended as an eviction.
+The next set had four archives with two snapshots, and the leader waited for three. It now adopts four archives on two hosts once each host has a snapshot.
+As with two snapshots of three, every write quorum includes one, and so does either host. The set and its quorum of three are unchanged, so no host has a write quorum.
+Adopting the two synced archives first was rejected: it needs a second view, and neither could fail meanwhile.
+`ArchiveHostsTest.leaveOfTheThirdHostWaitsForNoSnapshot` shows it, and also restarts without either host's directories before the new snapshots exist.

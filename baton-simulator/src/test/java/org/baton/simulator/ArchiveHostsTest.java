@@ -138,6 +138,44 @@ final class ArchiveHostsTest {
         });
   }
 
+  /** {@code lostHost} loses its directories before the new archives have snapshots. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "host0", "host1"})
+  void leaveOfTheThirdHostWaitsForNoSnapshot(String lostHost) {
+    var archive = new ClusterSettings.Archive(MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS, 1 << 20);
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(6).withHostCount(3).withArchive(archive),
+        cluster -> {
+          awaitArchiveHosts(cluster, "host0", "host1", "host2");
+          cluster.runFor(SETTLING_TIME);
+          List<SimulatedMember> leavers = listOnHost(cluster, "host2");
+          List<SimulatedMember> formerArchives = listArchiving(cluster);
+          RestartScripts.listOthers(cluster, formerArchives).stream()
+              .filter(it -> !leavers.contains(it))
+              .forEach(it -> cluster.getFaults().blockConsumer(it, TIMEOUT));
+
+          leavers.forEach(cluster.getFaults()::leave);
+
+          awaitCondition(
+              cluster, () -> leavers.stream().noneMatch(SimulatedMember::isRunning), SETTLING_TIME);
+          awaitArchiveHosts(cluster, "host0", "host0", "host1", "host1");
+          SimulatedMember sender =
+              formerArchives.stream().filter(SimulatedMember::isRunning).findFirst().orElseThrow();
+          long sequence = sender.send(new byte[16]);
+          assertThat(sequence).isPositive();
+          awaitCondition(cluster, () -> sender.getAcceptedSequence() >= sequence, SETTLING_TIME);
+          if (!lostHost.isEmpty()) {
+            List<SimulatedMember> emptied = listOnHost(cluster, lostHost);
+            List<SimulatedMember> members = cluster.listActive();
+            RestartScripts.losePower(cluster, members);
+            emptied.forEach(cluster.getDirectories()::emptyDirectory);
+            List<SimulatedMember> restarted = RestartScripts.restart(cluster, members);
+            awaitCondition(cluster, () -> cluster.listActive().containsAll(restarted), TIMEOUT);
+          }
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {2, 3, 4})
   void randomSettingsAndDeparturesKeepTheArchivesSpread(long seed) {

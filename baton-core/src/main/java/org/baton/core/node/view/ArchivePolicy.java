@@ -72,7 +72,7 @@ final class ArchivePolicy {
       Command.ChangeView change, Durability durability, Membership membership) {
     List<Long> nomineeIds = rankMembers(change, durability, membership, _ -> false);
     // Otherwise, nominees whose snapshots fail would keep leavers and joiners waiting.
-    return canAdopt(nomineeIds)
+    return canAdopt(nomineeIds, membership)
         ? nomineeIds
         : rankMembers(change, durability, membership, it -> hasFirstSnapshotFailed(it.id()));
   }
@@ -174,9 +174,28 @@ final class ArchivePolicy {
    * snapshots, unless delivery would wait too. A restart then reads the former members' files.
    * Nominees whose snapshots fail do not count, as long as two others have one.
    */
-  boolean canAdopt(List<Long> nomineeIds) {
+  boolean canAdopt(List<Long> nomineeIds, Membership membership) {
     List<Long> capableIds = nomineeIds.stream().filter(id -> !hasFirstSnapshotFailed(id)).toList();
-    return hasSnapshotMajority(capableIds.size() > 1 ? capableIds : nomineeIds);
+    return hasSnapshotMajority(capableIds.size() > 1 ? capableIds : nomineeIds)
+        || hasSnapshotOnBothHosts(nomineeIds, membership);
+  }
+
+  /**
+   * Two snapshots suffice for four nominees on two hosts, as they do for three nominees: every
+   * write quorum includes one of them, and so does either host.
+   */
+  private boolean hasSnapshotOnBothHosts(List<Long> nomineeIds, Membership membership) {
+    Set<Long> completeIds = archives.listMemberIds(State.SYNCED::equals);
+    Map<String, List<Long>> idsByHost =
+        membership.listMembers().stream()
+            .filter(it -> nomineeIds.contains(it.id()))
+            .collect(
+                Collectors.groupingBy(
+                    Peer::host, Collectors.mapping(Peer::id, Collectors.toList())));
+    return nomineeIds.size() == TWO_HOST_SIZE
+        && idsByHost.size() == 2
+        && idsByHost.values().stream()
+            .allMatch(ids -> ids.size() == 2 && !Collections.disjoint(ids, completeIds));
   }
 
   /**

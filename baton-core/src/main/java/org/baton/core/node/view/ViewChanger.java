@@ -119,7 +119,7 @@ final class ViewChanger {
     }
     List<Long> currentIds = listIds(durability.getArchiveMembers());
     List<Long> archiveIds = nomineeIds;
-    if (!(policy.canAdopt(nomineeIds)
+    if (!(policy.canAdopt(nomineeIds, membership)
             || policy.isShutdownWithoutSnapshots(nomineeIds, durability, membership))
         || !listVotersAfter(change, membership).containsAll(nomineeIds)) {
       boolean awaitsSecondCopy =
