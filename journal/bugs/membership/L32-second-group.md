@@ -29,3 +29,9 @@ A rejoin now fails if its group was founded again in the meantime. An empty dire
 
 **What is left below level 3.** A member of 0.4.0 sends no tag and checks none. Such a joiner can still be admitted by two groups of level 2, and such a member of another memory-only group still admits a rejoin.
 A memory-only group that has dropped a departure, after 2,048, admits any rejoin that has no group id.
+
+**A regression of this fix.** A model that tested it crashed all members, and emptied the host whose two members were everybody's seeds. Release 0.4.0 restarts then. Now the group waited and offered a force,
+and the emptied members advised a founding. The wait stays: such a member has the same inputs as one that has moved to a new group, whose old group asks for it by name and address.
+Both sides now name the remedy, a waiting member as a seed. The emptied member names the address, and no longer advises a founding once it has ignored an inquiry.
+The group cannot tell it from a member that is down, because it sends that group nothing. So its message says that such a member needs a seed and no force, and still offers the force for the other cases.
+`SecondGroupTest.emptiedSeedsAndTheirWaitingGroupNameTheMissingSeed` checks both messages, and that the remedy restarts the group.

@@ -16,3 +16,8 @@ The second group's members also offered checkpoints of the first, which were onl
 **Tests.** `FoundingTest.emptiedFounderAndItsEmptiedSeedFoundNoSecondGroup`, and `BUG_SEEDS_AUTHORIZE` in `model/founding.pml`. The script that showed it holds in both of its forms, and so do their controls (one run each).
 
 **Cost.** Every first start needs the step. A founder that stops before its first view needs it again.
+
+**A regression of this fix.** A model that tested it let the socket client of an authorized daemon reconnect while the daemon waited for its seeds. No group was founded, because the daemon starts
+one member for each client, and the first had deleted the file. The daemon now takes an unused authorization from the closed member, and gives it to the next. It is one atomic flag, which the founding takes too, and which any sign
+of a group or of another founder clears. Writing the file again was rejected, because a repeated command or a backup would find it. `MemberDaemonTest` shows the bug, with and without an archive.
+A disconnection during the sync of the deletion can still lose the authorization, and so does a stop of the process.

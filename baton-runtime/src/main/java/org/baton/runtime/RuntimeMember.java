@@ -274,6 +274,11 @@ final class RuntimeMember implements ManagedMember {
   }
 
   @Override
+  public boolean takeFoundingAuthorization() {
+    return member.takeFoundingAuthorization();
+  }
+
+  @Override
   public boolean hasPendingCallbacks() {
     return member.hasPendingCallbacks();
   }

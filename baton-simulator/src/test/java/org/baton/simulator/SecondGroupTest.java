@@ -164,6 +164,43 @@ final class SecondGroupTest {
         });
   }
 
+  @Test
+  void emptiedSeedsAndTheirWaitingGroupNameTheMissingSeed() {
+    RestartScripts.runScript(
+        RestartScripts.createSettings(6).withHostCount(3),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          List<SimulatedMember> emptied =
+              members.stream().filter(it -> it.getSelf().host().equals("host0")).toList();
+          List<SimulatedMember> intact = RestartScripts.listOthers(cluster, emptied);
+          RestartScripts.losePower(cluster, members);
+          emptied.forEach(cluster.getDirectories()::emptyDirectory);
+          List<SimulatedMember> waiting = RestartScripts.restart(cluster, intact);
+          List<SimulatedMember> ignoring =
+              emptied.stream()
+                  .map(it -> cluster.getFaults().restartAsFounder(it, emptied))
+                  .toList();
+          cluster.runFor(TIMEOUT);
+
+          assertThat(RestartScripts.getPendingRestart(waiting.getFirst()).unmetRequirement())
+              .contains(
+                  "only if a waiting member is among its seeds, so add one instead of forcing");
+          awaitCondition(
+              cluster, () -> ignoring.stream().noneMatch(SimulatedMember::isRunning), TIMEOUT);
+          for (SimulatedMember member : ignoring) {
+            assertThat(member.getApplication().getTermination().detail())
+                .contains("waits for a restart", "add that address to its seeds")
+                .doesNotContain("authorize-founding");
+          }
+
+          cluster.runFor(Duration.ofSeconds(2));
+          RestartScripts.losePower(
+              cluster, cluster.listRunning().stream().filter(it -> !waiting.contains(it)).toList());
+          ignoring.forEach(it -> cluster.getFaults().restartAsFounder(it, waiting.subList(0, 1)));
+          awaitCondition(cluster, () -> cluster.listActive().size() == members.size(), TIMEOUT);
+        });
+  }
+
   private static ClusterSettings createSettings(boolean hasArchive) {
     return hasArchive ? RestartScripts.createSettings(5) : ClusterSettings.of(5);
   }

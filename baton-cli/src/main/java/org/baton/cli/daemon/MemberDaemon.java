@@ -24,6 +24,7 @@ import org.baton.api.Termination;
 import org.baton.cli.daemon.DaemonService.Client;
 import org.baton.core.assembly.ManagedMember;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.runtime.BatonRuntime;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -91,6 +92,7 @@ public final class MemberDaemon implements AutoCloseable {
   public Optional<String> run(Optional<Starter> founderStarter) {
     MemberConfig config = initialConfig;
     boolean isFounder = founderStarter.isPresent();
+    boolean hasAuthorization = false;
     boolean isRejoin = false;
     while (isFounder || !config.seeds().isEmpty() || config.dataDirectory().isPresent()) {
       CompletableFuture<Client> client = acceptClient();
@@ -100,6 +102,9 @@ public final class MemberDaemon implements AutoCloseable {
       }
       Application application = client.join().application();
       Starter starter = isFounder ? founderStarter.orElseThrow() : Baton::join;
+      if (hasAuthorization) {
+        starter = BatonRuntime::foundTemporaryGroup;
+      }
       Member member =
           isRejoin
               ? restartMember(config, application, starter)
@@ -134,6 +139,7 @@ public final class MemberDaemon implements AutoCloseable {
       }
       // A founder's client can disconnect before the first view.
       isFounder &= member.whenJoined().state() != Future.State.SUCCESS;
+      hasAuthorization = isFounder && ((ManagedMember) member).takeFoundingAuthorization();
       config = config.createRejoinConfig(member);
     }
     return Optional.of("the memory-only group has ended, because its last member has left");

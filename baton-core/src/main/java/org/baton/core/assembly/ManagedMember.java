@@ -32,6 +32,12 @@ public interface ManagedMember extends Member {
    */
   boolean hasPendingCallbacks();
 
+  /**
+   * Returns true, at most once, if this closed founder has consumed an authorization, and has
+   * neither founded a group nor heard of one. The caller may then use it for the next incarnation.
+   */
+  boolean takeFoundingAuthorization();
+
   /** See {@link org.baton.api.Application#permitsOperatorSends}. */
   boolean permitsOperatorSends();
 

@@ -121,6 +121,9 @@ public final class StackMember implements ManagedMember {
       Peer self, MemberConfig config, Application application, Platform platform, StartMode mode) {
     var local = new LocalMember(self, config, application.hasState(), platform, new Counters());
     StackMember member = new StackMember(local, application);
+    if (mode == StartMode.FOUND) {
+      member.modules.joinClient().grantAuthorization();
+    }
     member.lifecycle.executeOnProtocolThread(
         () -> {
           member.modules.stack().getServices().start();
@@ -317,6 +320,11 @@ public final class StackMember implements ManagedMember {
   private void submitRequest(Runnable request, CompletableFuture<?> result) {
     lifecycle.failOnTermination(result);
     sendQueue.runOrFail(() -> lifecycle.executeOnProtocolThread(request));
+  }
+
+  @Override
+  public boolean takeFoundingAuthorization() {
+    return modules.joinClient().takeAuthorization();
   }
 
   @Override

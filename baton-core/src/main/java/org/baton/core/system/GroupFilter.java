@@ -3,6 +3,7 @@ package org.baton.core.system;
 import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.baton.api.Peer;
 import org.baton.core.platform.GroupTag;
 import org.baton.core.platform.Network;
@@ -94,12 +95,17 @@ public final class GroupFilter {
 
   /** Counts a frame that is ignored, and logs the first one of each address and {@code tag}. */
   public void reportForeignPeer(Peer source, GroupTag tag) {
+    reportForeignPeer(source, tag, () -> describeDifference(tag));
+  }
+
+  /** As above, with the {@code reason} that follows the peer's address in the log. */
+  public void reportForeignPeer(Peer source, GroupTag tag, Supplier<String> reason) {
     foreignFrameCount.increment();
     if (tag.equals(reportedTagsByAddress.get(source.address()))) {
       return;
     }
     putBounded(reportedTagsByAddress, source.address(), tag);
-    LOG.warn("{} ignores {} at {}, {}", self, source, source.address(), describeDifference(tag));
+    LOG.warn("{} ignores {} at {}, {}", self, source, source.address(), reason.get());
   }
 
   private String describeDifference(GroupTag tag) {

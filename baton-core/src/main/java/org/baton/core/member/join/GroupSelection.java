@@ -12,6 +12,7 @@ import org.baton.api.Peer;
 import org.baton.core.platform.GroupTag;
 import org.baton.core.system.GroupFilter;
 import org.baton.spi.service.Clock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one group that a joiner applies to: that of its data directory, that of its previous
@@ -24,6 +25,10 @@ final class GroupSelection {
   /** After this time without an admission, a group without an id may have been replaced. */
   private static final long ADDRESS_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  private static final long IGNORED_RESTART_EXPIRY_NANOS = SECONDS.toNanos(30);
+  private static final String IGNORED_RESTART_REASON =
+      "which waits for a restart: an empty data directory answers only a group that one of its seeds names. If this member belongs to that group, add that address to its seeds (--seed)";
+
   private final GroupFilter filter;
   private final Clock clock;
   private final Set<String> selectedAddresses = new HashSet<>();
@@ -32,6 +37,8 @@ final class GroupSelection {
   private final Set<Peer> waitingSeeds = new HashSet<>();
 
   private long selectionNanos;
+  private @Nullable Peer ignoredInquirer;
+  private long ignoredNanos;
 
   GroupSelection(GroupFilter filter, Clock clock) {
     this.filter = filter;
@@ -80,12 +87,28 @@ final class GroupSelection {
     if (groupId == 0 || groupId == filter.getGroupId()) {
       return true;
     }
-    if (filter.getGroupId() != 0
-        || (needsSeed && !waitingSeeds.contains(source) && !isSelected(source))) {
+    if (filter.getGroupId() != 0) {
       filter.reportForeignPeer(source, new GroupTag(groupId, 0));
       return false;
     }
+    if (needsSeed && !waitingSeeds.contains(source) && !isSelected(source)) {
+      ignoredInquirer = source;
+      ignoredNanos = clock.getNanos();
+      filter.reportForeignPeer(source, new GroupTag(groupId, 0), () -> IGNORED_RESTART_REASON);
+      return false;
+    }
     return trySelectGroup(source, groupId, List.of(source.address()));
+  }
+
+  /** Returns the cause and the remedy, if a restart was recently ignored for lack of a seed. */
+  Optional<String> describeIgnoredRestart() {
+    return Optional.ofNullable(ignoredInquirer)
+        .filter(_ -> filter.getGroupId() == 0)
+        .filter(_ -> clock.getNanos() - ignoredNanos < IGNORED_RESTART_EXPIRY_NANOS)
+        .map(
+            it ->
+                "this member ignores %s at %s, %s"
+                    .formatted(it, it.address(), IGNORED_RESTART_REASON));
   }
 
   private boolean trySelectGroup(Peer source, long groupId, List<String> addresses) {

@@ -10,9 +10,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.baton.api.MemberConfig.PreviousMembership;
 import org.baton.api.Peer;
@@ -66,6 +68,10 @@ public final class JoinClient {
   private final Map<String, String> refusalsByAddress = new LinkedHashMap<>();
   private final Map<String, Long> refusalNanosByAddress = new HashMap<>();
   private final Map<String, Long> downNanosByAddress = new HashMap<>();
+
+  /** True from the consumption of an authorization until this member founds, or finds a group. */
+  private final AtomicBoolean hasAuthorization = new AtomicBoolean();
+
   private AdmissionMessage.@Nullable Redirect redirect;
   private @Nullable Founder founder;
   private long lastAnswerNanos;
@@ -110,19 +116,23 @@ public final class JoinClient {
 
   /**
    * Runs {@code foundGroup} once every seed has consented, however long that takes. Joins instead
-   * if a seed knows of a group or of another founder.
-   *
-   * @param isAuthorized if false, this member never founds a group
+   * if a seed knows of a group or of another founder. It never founds a group without {@link
+   * #grantAuthorization}.
    */
-  public void joinOrFound(boolean isAuthorized, Runnable foundGroup) {
+  public void joinOrFound(Runnable foundGroup) {
+    boolean isAuthorized = hasAuthorization.get();
     if (isAuthorized && local.config().seeds().isEmpty()) {
-      foundGroup.run();
+      if (takeAuthorization()) {
+        foundGroup.run();
+      }
       return;
     }
     Runnable onConsent =
         () -> {
-          stopApplying();
-          foundGroup.run();
+          if (takeAuthorization()) {
+            stopApplying();
+            foundGroup.run();
+          }
         };
     founder =
         new Founder(
@@ -136,6 +146,21 @@ public final class JoinClient {
     startApplying();
   }
 
+  /** Records that this start has consumed an operator's authorization. Thread-safe. */
+  public void grantAuthorization() {
+    hasAuthorization.set(true);
+  }
+
+  /** Returns true at most once, and only if the authorization is unused. Thread-safe. */
+  public boolean takeAuthorization() {
+    return hasAuthorization.getAndSet(false);
+  }
+
+  private void stopFounding() {
+    founder = null;
+    hasAuthorization.set(false);
+  }
+
   /**
    * Asks for admission without a timeout, because a restart from disk may need this member.
    *
@@ -143,7 +168,7 @@ public final class JoinClient {
    */
   public void joinFromUsedDirectory(OptionalLong directoryGroupId) {
     hasUsedDirectory = true;
-    founder = null;
+    stopFounding();
     directoryGroupId.ifPresent(group::adoptGroup);
     startApplying();
   }
@@ -190,7 +215,7 @@ public final class JoinClient {
   /** Ignores any admission from now on. */
   public void stopApplying() {
     applying = false;
-    founder = null;
+    stopFounding();
     node.selectNode(0);
   }
 
@@ -354,7 +379,8 @@ public final class JoinClient {
   }
 
   private void logDelay() {
-    if (founder == null) {
+    if (founder == null
+        || (!hasAuthorization.get() && group.describeIgnoredRestart().isPresent())) {
       LOG.warn(
           "{} is still waiting for admission through {}: {}",
           self,
@@ -375,6 +401,10 @@ public final class JoinClient {
           ? "a seed has a data directory of the group, and waits for its restart or for admission"
           : "the group answers, but its leader %s has not admitted this member"
               .formatted(redirect.leader());
+    }
+    Optional<String> ignoredRestart = group.describeIgnoredRestart();
+    if (ignoredRestart.isPresent()) {
+      return ignoredRestart.get();
     }
     List<String> causes = new ArrayList<>(refusalsByAddress.values());
     seeds.listUnresolved().forEach(seed -> causes.add(seed + " does not resolve"));
@@ -478,10 +508,13 @@ public final class JoinClient {
   }
 
   private void joinInsteadOfFounding(String reason) {
-    LOG.warn("{} joins instead of founding a group: {}", self, reason);
+    LOG.warn(
+        "{} joins instead of founding a group: {}",
+        self,
+        group.describeIgnoredRestart().orElse(reason));
     refusalsByAddress.put(self.address(), reason);
     lastAnswerNanos = clock.getNanos();
-    founder = null;
+    stopFounding();
   }
 
   private void recordAnswer(boolean showsGroup) {
@@ -489,7 +522,7 @@ public final class JoinClient {
     groupAnswerNanos = lastAnswerNanos;
     refusalNanosByAddress.clear();
     knowsOfGroup |= showsGroup;
-    founder = null;
+    stopFounding();
   }
 
   private void terminateAfterTimeout() {

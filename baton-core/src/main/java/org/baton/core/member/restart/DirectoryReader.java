@@ -29,6 +29,7 @@ final class DirectoryReader {
   private final DiskQueue unsyncedQueue;
   private final Timer syncTimer;
   private final DiskWatchdog watchdog;
+  private final Runnable onAuthorization;
 
   /** Set by the one of the two reads whose result counts. Only the synced one changes files. */
   private final AtomicBoolean decided = new AtomicBoolean();
@@ -36,7 +37,13 @@ final class DirectoryReader {
   private Consumer<DirectoryContents> onRead = _ -> {};
   private Runnable onProgress = () -> {};
 
-  DirectoryReader(ModuleContext context, LocalMember local, Executor protocolExecutor) {
+  /** {@code onAuthorization} runs on the disk's thread, even if the member is closing. */
+  DirectoryReader(
+      ModuleContext context,
+      LocalMember local,
+      Executor protocolExecutor,
+      Runnable onAuthorization) {
+    this.onAuthorization = onAuthorization;
     Clock clock = context.require(Clock.SERVICE);
     this.local = local;
     this.syncedQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
@@ -75,9 +82,14 @@ final class DirectoryReader {
     DataDirectory directory = openDirectory();
     // A process that crashed may have left a record that is visible, but not durable.
     directory.tryRead(directory::syncDirectory);
-    return decided.getAndSet(true)
-        ? Optional.empty()
-        : Optional.of(DirectoryContents.read(directory, local));
+    if (decided.getAndSet(true)) {
+      return Optional.empty();
+    }
+    DirectoryContents contents = DirectoryContents.read(directory, local);
+    if (contents.isFoundingAuthorized()) {
+      onAuthorization.run();
+    }
+    return Optional.of(contents);
   }
 
   private void readWithoutSync() {

@@ -300,7 +300,10 @@ record RestartQuorum(
         + (withoutRecord.isEmpty()
             ? ""
             : "; no intact view record on " + formatNames(withoutRecord))
-        + "; start or repair what is missing, or force the restart";
+        + (tally.silent().isEmpty()
+            ? "; "
+            : "; a member that runs with an empty data directory answers only if a waiting member is among its seeds, so add one instead of forcing; otherwise ")
+        + "start or repair what is missing, or force the restart";
   }
 
   static String formatNames(List<?> items) {

@@ -76,7 +76,8 @@ public final class Startup {
     this.terminator = terminator;
 
     this.replayObserver = replayObserver;
-    this.directoryReader = new DirectoryReader(context, local, protocolExecutor);
+    this.directoryReader =
+        new DirectoryReader(context, local, protocolExecutor, joinClient::grantAuthorization);
     this.diskQueue =
         new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
     this.deletionWatchdog =
@@ -91,7 +92,7 @@ public final class Startup {
    */
   void start(StartMode mode, Consumer<DirectoryContents> onDirectoryRead, Runnable onUnusable) {
     if (local.platform().getDisk().isEmpty()) {
-      startAfresh(mode, false);
+      startAfresh(mode);
       return;
     }
     directoryBusy = true;
@@ -103,7 +104,7 @@ public final class Startup {
           if (contents.used() || knowsOfGroup) {
             awaitGroup(contents.record().stream().mapToLong(it -> it.view().groupId()).findFirst());
           } else {
-            startAfresh(mode, contents.isFoundingAuthorized());
+            startAfresh(mode);
           }
         },
         cause -> {
@@ -270,11 +271,11 @@ public final class Startup {
     terminator.accept(new Termination(Termination.Cause.FAILED, detail));
   }
 
-  private void startAfresh(StartMode mode, boolean hadAuthorization) {
+  private void startAfresh(StartMode mode) {
     if (mode == StartMode.JOIN) {
       joinClient.join();
     } else {
-      joinClient.joinOrFound(mode == StartMode.FOUND || hadAuthorization, this::foundGroup);
+      joinClient.joinOrFound(this::foundGroup);
     }
   }
 
