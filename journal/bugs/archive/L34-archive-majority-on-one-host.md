@@ -19,3 +19,5 @@ The next set had four archives with two snapshots, and the leader waited for thr
 As with two snapshots of three, every write quorum includes one, and so does either host. The set and its quorum of three are unchanged, so no host has a write quorum.
 Adopting the two synced archives first was rejected: it needs a second view, and neither could fail meanwhile.
 `ArchiveHostsTest.leaveOfTheThirdHostWaitsForNoSnapshot` shows it, and also restarts without either host's directories before the new snapshots exist.
+The script that showed it holds in 4 of 6 runs, after 0.4 s, and its control on 0.4.0 in 2 of 3. All three failures are the older known issue O60: the leader heard of the archive member's leave first,
+and made the host's other member its successor, whose own snapshot then outlasted its `leave-timeout`. The group recorded both as left, without an eviction.

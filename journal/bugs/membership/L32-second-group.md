@@ -35,3 +35,4 @@ and the emptied members advised a founding. The wait stays: such a member has th
 Both sides now name the remedy, a waiting member as a seed. The emptied member names the address, and no longer advises a founding once it has ignored an inquiry.
 The group cannot tell it from a member that is down, because it sends that group nothing. So its message says that such a member needs a seed and no force, and still offers the force for the other cases.
 `SecondGroupTest.emptiedSeedsAndTheirWaitingGroupNameTheMissingSeed` checks both messages, and that the remedy restarts the group.
+This is known issue O59. The script that showed it still gets no restart, and holds with one intact seed (one run each).

@@ -21,3 +21,4 @@ The second group's members also offered checkpoints of the first, which were onl
 one member for each client, and the first had deleted the file. The daemon now takes an unused authorization from the closed member, and gives it to the next. It is one atomic flag, which the founding takes too, and which any sign
 of a group or of another founder clears. Writing the file again was rejected, because a repeated command or a backup would find it. `MemberDaemonTest` shows the bug, with and without an archive.
 A disconnection during the sync of the deletion can still lose the authorization, and so does a stop of the process.
+The script that showed it holds (one run).

@@ -16,8 +16,10 @@ import org.baton.core.state.Setting;
 import org.baton.simulator.cluster.ArchiveHostCheck;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Milestone;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.SeededRandom;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -173,6 +175,36 @@ final class ArchiveHostsTest {
             List<SimulatedMember> restarted = RestartScripts.restart(cluster, members);
             awaitCondition(cluster, () -> cluster.listActive().containsAll(restarted), TIMEOUT);
           }
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      value = "O60: the second leaver of a host has replaced the first, and takes a snapshot",
+      failure = "timeout of PT5S for: leave of the second member")
+  void secondLeaverOfAHostWaitsForNoSnapshot() {
+    runScript(
+        createSettings(6).withHostCount(3),
+        cluster -> {
+          awaitArchiveHosts(cluster, "host0", "host1", "host2");
+          cluster.runFor(SETTLING_TIME);
+          List<SimulatedMember> leavers = listOnHost(cluster, "host2");
+          SimulatedMember first =
+              listArchiving(cluster).stream().filter(leavers::contains).findAny().orElseThrow();
+          SimulatedMember second = leavers.get(1 - leavers.indexOf(first));
+          cluster.addObserver(
+              (milestone, member) -> {
+                if (milestone == Milestone.SNAPSHOT_TAKEN && member == second) {
+                  member.getProcess().getDeliveryExecutor().consumeTime(TIMEOUT.toNanos());
+                }
+              });
+
+          cluster.getFaults().leave(first);
+          awaitCondition(cluster, () -> !first.isRunning(), SETTLING_TIME);
+          cluster.getFaults().leave(second);
+
+          awaitCondition(
+              cluster, "leave of the second member", () -> !second.isRunning(), SETTLING_TIME);
         });
   }
 

@@ -14,6 +14,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SecondGroup;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.Frame;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -170,16 +171,9 @@ final class SecondGroupTest {
         RestartScripts.createSettings(6).withHostCount(3),
         cluster -> {
           List<SimulatedMember> members = cluster.listActive();
-          List<SimulatedMember> emptied =
-              members.stream().filter(it -> it.getSelf().host().equals("host0")).toList();
-          List<SimulatedMember> intact = RestartScripts.listOthers(cluster, emptied);
-          RestartScripts.losePower(cluster, members);
-          emptied.forEach(cluster.getDirectories()::emptyDirectory);
-          List<SimulatedMember> waiting = RestartScripts.restart(cluster, intact);
-          List<SimulatedMember> ignoring =
-              emptied.stream()
-                  .map(it -> cluster.getFaults().restartAsFounder(it, emptied))
-                  .toList();
+          List<SimulatedMember> ignoring = restartWithEmptiedSeeds(cluster);
+          List<SimulatedMember> waiting =
+              cluster.listRunning().stream().filter(it -> !ignoring.contains(it)).toList();
           cluster.runFor(TIMEOUT);
 
           assertThat(RestartScripts.getPendingRestart(waiting.getFirst()).unmetRequirement())
@@ -199,6 +193,35 @@ final class SecondGroupTest {
           ignoring.forEach(it -> cluster.getFaults().restartAsFounder(it, waiting.subList(0, 1)));
           awaitCondition(cluster, () -> cluster.listActive().size() == members.size(), TIMEOUT);
         });
+  }
+
+  @Test
+  @KnownIssue(
+      value = "O59: no seed of the emptied members names their group",
+      failure = "timeout of PT20S for: restart with emptied seeds")
+  void groupRestartsAlthoughItsSeedsAreEmptied() {
+    RestartScripts.runScript(
+        RestartScripts.createSettings(6).withHostCount(3),
+        cluster -> {
+          restartWithEmptiedSeeds(cluster);
+
+          awaitCondition(
+              cluster,
+              "restart with emptied seeds",
+              () -> cluster.listActive().size() == 6,
+              TIMEOUT);
+        });
+  }
+
+  /** Restarts all members, and returns those of host0, which are empty and each other's seeds. */
+  private static List<SimulatedMember> restartWithEmptiedSeeds(Cluster cluster) {
+    List<SimulatedMember> emptied =
+        cluster.listActive().stream().filter(it -> it.getSelf().host().equals("host0")).toList();
+    List<SimulatedMember> intact = RestartScripts.listOthers(cluster, emptied);
+    RestartScripts.losePower(cluster, cluster.listActive());
+    emptied.forEach(cluster.getDirectories()::emptyDirectory);
+    RestartScripts.restart(cluster, intact);
+    return emptied.stream().map(it -> cluster.getFaults().restartAsFounder(it, emptied)).toList();
   }
 
   private static ClusterSettings createSettings(boolean hasArchive) {
