@@ -11,6 +11,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [No host has a majority of the archives](decisions/archive-hosts.md)
 - [Backlogs under overload](decisions/backlog-control.md)
 - [The baseline](decisions/baseline.md)
+- [Batches in an overload](decisions/batches-in-an-overload.md)
 - [One batch interval](decisions/batching.md)
 - [Checking nodes and restarts from outside](decisions/black-box-nodes.md)
 - [Bounded turns, and timeouts on a starved host](decisions/bounded-turns.md)
