@@ -56,4 +56,5 @@ Holding the window for one cycle after a probe passes it, but fails `quietSender
 
 The change is not in the product, because it trades one marginal case for another and has no measurement on real processes. [The patch](batches-in-an-overload.patch) keeps it.
 The chosen row of the first table predates the rule for long hops.
-The case is part of O46: seeds 1 to 8 are an expected failure at the limit of 70%. Seed 1 must still reach 60%, and pass every other check.
+The case is part of O46. The test keeps its seed and its limit of 70%, as an expected failure for a goodput of 60 to 69% and nothing else.
+A first version let the test pass from 60%. A review rejected that, because it would have stayed green after a fix too.

@@ -246,7 +246,10 @@ public final class Readers {
 
   private boolean isExplained(SubscriptionException.Reason reason) {
     return switch (reason) {
-      case HISTORY_TRIMMED, HISTORY_UNAVAILABLE -> true;
+      case HISTORY_TRIMMED -> true;
+      case HISTORY_UNAVAILABLE ->
+          cluster.getIncarnations().stream()
+              .anyMatch(it -> !it.getApplication().getRestarts().isEmpty());
       case HISTORY_ABANDONED -> mayAbandonHistory;
       case UNSUPPORTED -> cluster.getSettings().release().maxLevel() == Release.FIRST_LEVEL;
       default -> false;

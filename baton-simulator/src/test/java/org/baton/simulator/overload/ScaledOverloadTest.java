@@ -19,9 +19,6 @@ final class ScaledOverloadTest {
   private static final int MESSAGES_PER_SECOND = 30_000;
   private static final int SLOW_HOST_SEED_COUNT = 9;
   private static final Incident BURST = new Incident.Burst(2000, 3000, 200_000);
-  private static final Incident SWAP =
-      new Incident.Swap(3000, ModuleSpec.of(ModuleKind.TOTAL_ORDER, "rotating-sequencer"));
-  private static final Incident SILENT_CRASH = new Incident.Crash(4500, 10, true);
   private static final Incident SLOW_HOST =
       new Incident.SlowHost(2000, 4000, 4, Incident.Resource.LINK, 0.1);
 
@@ -39,27 +36,19 @@ final class ScaledOverloadTest {
   }
 
   @Test
-  void burstWithASwapAndASilentCrash() {
-    assertThat(listViolations(6, BURST, SWAP, SILENT_CRASH))
-        .allMatch(it -> it.check().equals("goodput") && it.detail().matches(".* 6\\d% .*"));
-  }
-
-  /** The goodput is 62 to 80% of the best, depending on a seed's timing. */
-  @Test
-  @Tag("search")
   @KnownIssue(
       value = "O46: the goodput is below 70% once few senders have a backlog",
       failure =
-          "Expecting empty but was: \\[(goodput: with a backlog, "
-              + "the median member delivered [56]\\d% of its best rate(, )?)+\\]")
-  void burstWithASwapAndASilentCrashKeepsItsGoodput() {
-    OverloadSettings settings = createSettings(6, BURST, SWAP, SILENT_CRASH);
+          "Expecting empty but was: \\[goodput: with a backlog, "
+              + "the median member delivered 6\\d% of its best rate\\]")
+  void burstWithASwapAndASilentCrash() {
     assertThat(
-            IntStream.rangeClosed(1, 8)
-                .boxed()
-                .flatMap(seed -> OverloadResults.listViolations(seed, settings).stream())
-                .filter(it -> it.check().equals("goodput"))
-                .toList())
+            listViolations(
+                6,
+                BURST,
+                new Incident.Swap(
+                    3000, ModuleSpec.of(ModuleKind.TOTAL_ORDER, "rotating-sequencer")),
+                new Incident.Crash(4500, 10, true)))
         .isEmpty();
   }
 

@@ -197,7 +197,7 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
   /** Returns the voters of a provisional generation too, as the view 0. Thread-safe. */
   public View getExecutedView() {
     View published = status.view();
-    return published.members().isEmpty() ? replayedView : published;
+    return published.members().isEmpty() && replayedState != null ? replayedView : published;
   }
 
   /** Thread-safe. */
