@@ -27,7 +27,7 @@ public record MachineCounters(
   /** {@code name} has at most 15 characters. {@code waitNanos} is the time in the run queue. */
   public record ThreadTimes(String name, long runNanos, long waitNanos) {}
 
-  public record Traffic(long sentBytes, long sentPackets) {}
+  public record Traffic(String namespace, long sentBytes, long sentPackets) {}
 
   public static MachineCounters readCurrent(List<Long> processIds) throws IOException {
     long startNanos = System.nanoTime();
@@ -74,7 +74,8 @@ public record MachineCounters(
         String[] fields = splitFields(line.replace(':', ' '));
         interfaces.put(
             namespace + fields[0],
-            new Traffic(Long.parseLong(fields[9]), Long.parseLong(fields[10])));
+            new Traffic(
+                namespace.toString(), Long.parseLong(fields[9]), Long.parseLong(fields[10])));
       }
     }
   }

@@ -2,6 +2,7 @@ package org.baton.scenario.report;
 
 import static org.baton.scenario.report.LimitResult.round;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -13,7 +14,8 @@ import org.baton.scenario.linux.MachineCounters.Traffic;
  * What one machine did during the measured seconds. The fractions concern the whole machine.
  *
  * @param threads the members' threads that exist at the end, by kind
- * @param sentBytesPerS over all interfaces, including the loopback
+ * @param sentBytesPerS of the busiest interface of each network namespace, which may be the
+ *     loopback. A tunnel, bond or VLAN counts the same bytes on several interfaces.
  * @param diskBusyFraction of the busiest device
  */
 public record MachineUsage(
@@ -104,14 +106,16 @@ public record MachineUsage(
 
   private static long computeRate(
       MachineCounters start, MachineCounters end, ToLongFunction<Traffic> counter) {
-    long count =
-        end.interfaces().entrySet().stream()
-            .mapToLong(
-                it ->
-                    counter.applyAsLong(it.getValue())
-                        - counter.applyAsLong(
-                            start.interfaces().getOrDefault(it.getKey(), new Traffic(0, 0))))
-            .sum();
+    Map<String, Long> countsByNamespace = new HashMap<>();
+    end.interfaces()
+        .forEach(
+            (name, last) -> {
+              Traffic first = start.interfaces().get(name);
+              long difference =
+                  counter.applyAsLong(last) - (first == null ? 0 : counter.applyAsLong(first));
+              countsByNamespace.merge(last.namespace(), difference, Math::max);
+            });
+    long count = countsByNamespace.values().stream().mapToLong(Long::longValue).sum();
     return Math.round(1e9 * (double) count / (double) (end.timeNanos() - start.timeNanos()));
   }
 }

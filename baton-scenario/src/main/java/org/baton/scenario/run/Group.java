@@ -363,6 +363,10 @@ final class Group implements Closeable {
         if (!view.stream().allMatch(newView::get) && newView.stream().allMatch(this::isRunning)) {
           lastRemovalNanos = System.nanoTime();
         }
+        if (installed.generation() != newestView.generation()) {
+          // No view removes the members that a restart from disk replaces.
+          departingIndexes.clear();
+        }
         newestView = installed;
         view = newView;
         departingIndexes.and(view);

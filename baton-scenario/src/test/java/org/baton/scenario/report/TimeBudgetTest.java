@@ -26,7 +26,7 @@ class TimeBudgetTest extends ScriptedRunTestBase {
               0,
               new CpuTimes(100, 0, 1000),
               Map.of("1", createThread("baton-protocol-", 1, 1), "9", createThread("ended", 5, 5)),
-              Map.of("eth0", new Traffic(500, 50)),
+              Map.of("a-eth0", new Traffic("a", 500, 50)),
               Map.of("vda", 700L, "vdb", 0L)),
           new MachineCounters(
               SECONDS.toNanos(10),
@@ -36,7 +36,10 @@ class TimeBudgetTest extends ScriptedRunTestBase {
                   "2", createThread("baton-protocol-", 4, 2),
                   "3", createThread("baton-tls-0", 1, 0),
                   "4", createThread("C2 CompilerThre", 2, 0)),
-              Map.of("eth0", new Traffic(10_500, 150)),
+              Map.of(
+                  "a-eth0", new Traffic("a", 7500, 120),
+                  "a-tun0", new Traffic("a", 6000, 60),
+                  "b-eth0", new Traffic("b", 3000, 30)),
               Map.of("vda", 3700L, "vdb", 1000L)));
 
   private static ThreadTimes createThread(String name, int runSeconds, int waitSeconds) {

@@ -171,6 +171,31 @@ class ScenarioRunnerTest {
                    {'on': 'swap_first_activated', 'swap_id': 'order', 'action': 'kill',
                     'target': 'leader', 'mode': 'silent', 'expect': {'eviction': 'required'}}]""";
     Files.writeString(file, formatScenario(3, 3, 300, fields));
+    Path merged = runOnTwoMachines(file);
+
+    assertThat(JsonMapper.shared().readTree(merged.resolve("report.json")).get("machines"))
+        .hasSize(2);
+    assertThat(readMetrics().get("clock_error_bound_ms").asDouble()).isPositive();
+    assertThat(JsonMapper.shared().readTree(merged.resolve("report.json")).get("faults"))
+        .filteredOn(fault -> fault.toString().contains("kill"))
+        .hasSize(1);
+  }
+
+  @Test
+  void twoMachinesDrainAfterARestartFromDisk() throws Exception {
+    String fields =
+        """
+        'tls': false,
+        'events': [{'at_s': 1, 'action': 'kill', 'target': 'all'},
+                   {'at_s': 2, 'action': 'restart'}]""";
+    runOnTwoMachines(
+        Files.writeString(directory.resolve("scenario.json"), formatScenario(3, 3, 300, fields)));
+
+    assertThat(output.toString()).contains("generation 2").doesNotContain("did not drain");
+  }
+
+  /** Returns the merged output directory, which has passed the check. */
+  private Path runOnTwoMachines(Path file) throws Exception {
     Instant startTime = Instant.now();
     Path merged = directory.resolve("results");
     try (var ports = new Loopback(4);
@@ -207,12 +232,7 @@ class ScenarioRunnerTest {
     assertThat(ScenarioChecker.check(merged, new PrintWriter(output)))
         .as(output::toString)
         .isZero();
-    assertThat(JsonMapper.shared().readTree(merged.resolve("report.json")).get("machines"))
-        .hasSize(2);
-    assertThat(readMetrics().get("clock_error_bound_ms").asDouble()).isPositive();
-    assertThat(JsonMapper.shared().readTree(merged.resolve("report.json")).get("faults"))
-        .filteredOn(fault -> fault.toString().contains("kill"))
-        .hasSize(1);
+    return merged;
   }
 
   private static void copyFiles(Path source, Path target) throws IOException {
