@@ -16,6 +16,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.random.RandomGenerator;
 import org.baton.api.Peer;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.memory.SpoolStorage;
 import org.baton.core.platform.Disk;
 import org.baton.core.platform.IndexedDisk;
 import org.baton.core.platform.ModuleLoader;
@@ -28,6 +29,7 @@ import org.baton.runtime.disk.FileDisk;
 import org.baton.runtime.disk.SpoolFiles;
 import org.baton.runtime.memory.DeliveryThread;
 import org.baton.runtime.memory.NodeDirectory;
+import org.baton.runtime.memory.PrivateSpoolStorage;
 import org.baton.transport.TcpNetwork;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -227,6 +229,11 @@ final class RuntimePlatform implements Platform {
   @Override
   public Optional<NodeMemory> attachNodeMemory(long nodeId) {
     return nodeDirectory.attachToNode(nodeId);
+  }
+
+  @Override
+  public SpoolStorage createPrivateSpoolStorage() {
+    return new PrivateSpoolStorage();
   }
 
   @Override

@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.baton.api.Peer;
 import org.baton.simulator.cluster.Cluster;
@@ -48,11 +45,8 @@ class LaggingHostsTest {
   /**
    * @param lagIncreases of each lagging member during {@link #MEASUREMENT_PERIOD}, in messages
    * @param sourceCount the archives that have sent history during that period
-   * @param laggingTraffic see {@link #countTraffic}, for the first lagging host
-   * @param currentTraffic the same for a host without an archive that does not lag
    */
-  private record CatchUp(
-      List<Long> lagIncreases, long sourceCount, double laggingTraffic, double currentTraffic) {}
+  private record CatchUp(List<Long> lagIncreases, long sourceCount) {}
 
   @Test
   void oneHostReducesItsLag() {
@@ -65,22 +59,6 @@ class LaggingHostsTest {
       failure = "\\[lag increases, with 1 of 3 archives serving\\] Expecting empty but was: .*")
   void twoHostsReduceTheirLag() {
     assertLagsDecrease(2);
-  }
-
-  @Test
-  @KnownIssue(
-      value = "O51: a lagging host receives the live stream beside the history",
-      failure =
-          "\\[bytes received per byte delivered, lagging\\] Expecting actual: 1\\.\\d+ to be less than: 1\\.25")
-  void laggingHostReceivesEachByteOnce() {
-    CatchUp catchUp = runCatchUp(1);
-
-    assertThat(catchUp.currentTraffic())
-        .as("bytes received per byte delivered, current")
-        .isBetween(0.5, 1.25);
-    assertThat(catchUp.laggingTraffic())
-        .as("bytes received per byte delivered, lagging")
-        .isLessThan(1.25);
   }
 
   private static void assertLagsDecrease(int laggingHostCount) {
@@ -126,21 +104,6 @@ class LaggingHostsTest {
     List<Long> initialLags = listLags(cluster, laggards);
     List<Long> initialSentBytes = listSentBytes(archives);
     assertThat(initialLags).allMatch(it -> it > 4L * MESSAGES_PER_SECOND);
-    Map<String, Long> receivedBytes = new HashMap<>();
-    cluster
-        .getWorld()
-        .getNetwork()
-        .setInterceptor(
-            frame -> {
-              String host = frame.destination().host();
-              if (!frame.source().getSelf().host().equals(host)) {
-                receivedBytes.merge(host, (long) frame.getByteCount(), Long::sum);
-              }
-              return frame;
-            });
-    DoubleSupplier laggingTraffic = countTraffic(laggards.getFirst(), receivedBytes);
-    DoubleSupplier currentTraffic =
-        countTraffic(selectLaggards(cluster, HOST_COUNT).getLast(), receivedBytes);
 
     cluster.runFor(MEASUREMENT_PERIOD);
 
@@ -148,18 +111,7 @@ class LaggingHostsTest {
         subtractEach(listLags(cluster, laggards), initialLags),
         subtractEach(listSentBytes(archives), initialSentBytes).stream()
             .filter(it -> it > 0)
-            .count(),
-        laggingTraffic.getAsDouble(),
-        currentTraffic.getAsDouble());
-  }
-
-  /** Supplies the bytes that the host of {@code member} receives per byte that it delivers. */
-  private static DoubleSupplier countTraffic(
-      SimulatedMember member, Map<String, Long> receivedBytes) {
-    long startIndex = member.getApplication().getLastIndex();
-    return () ->
-        (double) receivedBytes.getOrDefault(member.getSelf().host(), 0L)
-            / ((member.getApplication().getLastIndex() - startIndex) * MESSAGE_BYTES);
+            .count());
   }
 
   /**

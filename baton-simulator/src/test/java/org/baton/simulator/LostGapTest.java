@@ -16,7 +16,6 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -73,9 +72,6 @@ final class LostGapTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "H80: members with a gap are evicted when the archives are gone",
-      failure = "\\[evicted laggards\\] Expecting empty but was: .*")
   void membersWithAGapOutliveTheLossOfAMinority() {
     List<SimulatedMember> evicted = new ArrayList<>();
     ClusterSettings settings =
@@ -86,6 +82,7 @@ final class LostGapTest {
         new Simulation(1, settings, null)
             .run(
                 cluster -> {
+                  cluster.getWorld().setSpoolBytes(256 << 20);
                   List<SimulatedMember> laggards = createBacklogs(cluster);
                   cluster.getMembers().stream()
                       .filter(SimulatedMember::isArchiveMember)
@@ -96,9 +93,6 @@ final class LostGapTest {
                 });
 
     assertThat(outcome.violations()).isEmpty();
-    assertThat(evicted)
-        .map(it -> it.getApplication().getTermination().detail())
-        .allMatch("no member retains its next message"::equals);
     assertThat(evicted).as("evicted laggards").isEmpty();
   }
 

@@ -94,15 +94,18 @@ final class SeedTest {
     assertThat(RandomRun.run(seed, settings, null).violations()).isEmpty();
   }
 
-  @Test
-  void backlogSeedsPassUntilOneReadsFromTheArchives() {
+  @ParameterizedTest(name = "from a spool {0}")
+  @ValueSource(booleans = {false, true})
+  void backlogSeedsPassUntilOneReadsTheHistory(boolean readsSpool) {
     long fetchedCount = 0;
     for (long seed = 1; fetchedCount == 0 && seed <= 200; seed++) {
       RunSettings settings = RunSettings.draw(seed, 5).withBacklog().withArchive(seed);
       if (settings.profile() == Profile.HARSH) {
         Outcome outcome = RandomRun.run(seed, settings, null);
         assertThat(outcome.violations()).as("seed %d", seed).isEmpty();
-        fetchedCount = outcome.totals().get("protocol", "history_messages_fetched");
+        if (outcome.totals().get("protocol", "spool_bytes_read") > 0 == readsSpool) {
+          fetchedCount = outcome.totals().get("protocol", "history_messages_fetched");
+        }
       }
     }
     assertThat(fetchedCount).isPositive();

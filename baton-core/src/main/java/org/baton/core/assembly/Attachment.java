@@ -21,7 +21,6 @@ import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.LogReader;
-import org.baton.core.memory.NodeCache;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.platform.Platform;
 import org.baton.core.service.NodeChoice;
@@ -52,7 +51,7 @@ final class Attachment {
   private final FollowerLinks links;
   private final StallDetector stallDetector;
   private final List<Long> unusableNodeIds = new ArrayList<>();
-  private @Nullable NodeMemory memory;
+  private volatile @Nullable NodeMemory memory;
   private volatile @Nullable Follower follower;
   private @Nullable EpochStart pendingEntry;
   private long selectedNodeId;
@@ -83,7 +82,8 @@ final class Attachment {
   void start() {
     if (local.self().sharedMemoryId() == 0) {
       selectedNodeId = local.self().id();
-      adoptMemory(InProcessNode.attachPrivately(selectedNodeId));
+      adoptMemory(
+          InProcessNode.attachPrivately(selectedNodeId, platform.createPrivateSpoolStorage()));
     }
   }
 
@@ -112,8 +112,9 @@ final class Attachment {
     return new NodeChoice(isReady ? selectedNodeId : 0, List.copyOf(unusableNodeIds));
   }
 
-  NodeCache openCache() {
-    return Optional.ofNullable(memory).orElseThrow().openCache();
+  /** Thread-safe, once this member has entered its node. */
+  NodeMemory getMemory() {
+    return requireNonNull(memory);
   }
 
   /** See {@link OwnNode#enter}. */

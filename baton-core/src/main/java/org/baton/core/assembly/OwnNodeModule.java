@@ -7,6 +7,7 @@ import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.service.DurabilityGate;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.memory.NodeCache;
+import org.baton.core.memory.NodeSpool;
 import org.baton.core.service.NodeChoice;
 import org.baton.core.service.NodeRequest;
 import org.baton.core.service.StreamRecord;
@@ -116,7 +117,12 @@ final class OwnNodeModule implements ProtocolModule, OwnNode {
 
   @Override
   public NodeCache openCache() {
-    return attachment.openCache();
+    return attachment.getMemory().openCache();
+  }
+
+  @Override
+  public NodeSpool getSpool() {
+    return attachment.getMemory().getSpool();
   }
 
   @Override

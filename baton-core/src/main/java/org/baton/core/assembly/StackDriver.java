@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
@@ -15,6 +16,7 @@ import org.baton.core.member.delivery.StatusPublisher;
 import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.history.MemoryHistory;
+import org.baton.core.member.history.SpoolWriter;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.lifecycle.PendingCalls;
 import org.baton.core.member.send.SendQueue;
@@ -60,15 +62,19 @@ final class StackDriver implements Network.Receiver {
     this.sendQueue = sendQueue;
     this.deliveryQueue = deliveryQueue;
     this.lifecycle = lifecycle;
-    var memoryHistory =
-        new MemoryHistory(local, () -> getModules().node().getDelegation().isDelegate());
+    BooleanSupplier isDelegate = () -> getModules().node().getDelegation().isDelegate();
     this.output =
         new DurableOutput(
             local.platform(),
             sendQueue,
             deliveryQueue,
             status,
-            memoryHistory,
+            new MemoryHistory(local, isDelegate),
+            new SpoolWriter(
+                local,
+                isDelegate,
+                this::createReport,
+                () -> getModules().node().getAttachment().getMemory()),
             new HistoryFeed(local, status.getBarrierSequence()));
     var port =
         new MemberPort(this::createReport, sendQueue, deliveryQueue, () -> getModules().library());
@@ -323,6 +329,7 @@ final class StackDriver implements Network.Receiver {
     swapRequests.terminate(error);
     pendingCalls.failCalls(error);
     modules.stopBackgroundWork();
+    output.getSpoolWriter().close();
     attachment.releaseSharedMemory();
     stack.getServices().close();
   }

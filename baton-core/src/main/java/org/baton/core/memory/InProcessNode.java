@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
 
 /** The memory of a node inside one process: a private node, or a shared one in the simulator. */
@@ -57,6 +58,7 @@ public final class InProcessNode {
       new long[Math.ceilDiv(NodeRegion.WORD_COUNT, PAGE_WORDS)][];
   private final TreeMap<Long, Entry> entries = new TreeMap<>();
   private final Map<Integer, Region> regionsBySlot = new HashMap<>();
+  private volatile SpoolStorage spoolStorage = new InProcessSpoolStorage();
   private volatile long logBytes = NodeRegion.DEFAULT_LOG_BYTES;
   private volatile long spareBytes = Long.MAX_VALUE;
 
@@ -82,8 +84,14 @@ public final class InProcessNode {
 
   /** Attaches a member to a new node that no other member can find. */
   public static NodeMemory attachPrivately(long memberId) {
-    return new InProcessNode(false, PRIVATE_CHUNK_BYTES, null, () -> 0)
-        .attach(memberId, memberId, NodeThread.NONE);
+    return attachPrivately(memberId, new InProcessSpoolStorage());
+  }
+
+  /** The node takes ownership of {@code storage}. */
+  public static NodeMemory attachPrivately(long memberId, SpoolStorage storage) {
+    var node = new InProcessNode(false, PRIVATE_CHUNK_BYTES, null, () -> 0);
+    node.setSpoolStorage(storage);
+    return node.attach(memberId, memberId, NodeThread.NONE);
   }
 
   public NodeMemory attach(long nodeId, long memberId, NodeThread thread) {
@@ -115,6 +123,11 @@ public final class InProcessNode {
     spareBytes = byteCount;
   }
 
+  /** Precedes the first attachment. The default has no capacity. */
+  public void setSpoolStorage(SpoolStorage storage) {
+    spoolStorage = storage;
+  }
+
   /** Returns the size of the entries that have not been overwritten. */
   public synchronized long countStoredBytes() {
     return entries.values().stream().mapToLong(entry -> entry.body().capacity()).sum();
@@ -122,6 +135,14 @@ public final class InProcessNode {
 
   NodeRegion openRegion(NodeThread thread) {
     return new Region(thread);
+  }
+
+  private void closeSpoolStorage() {
+    try {
+      spoolStorage.close();
+    } catch (IOException e) {
+      PlainTextLogger.getLogger(InProcessNode.class).warn("cannot close a node's spool", e);
+    }
   }
 
   private long[] getWordPage(int index) {
@@ -323,11 +344,17 @@ public final class InProcessNode {
     }
 
     @Override
+    public SpoolStorage getSpoolStorage() {
+      return spoolStorage;
+    }
+
+    @Override
     public void close() {
       synchronized (InProcessNode.this) {
         regionsBySlot.remove(ownSlotIndex, this);
         if (regionsBySlot.isEmpty()) {
           removeEntries(0, Long.MAX_VALUE);
+          closeSpoolStorage();
         }
       }
     }

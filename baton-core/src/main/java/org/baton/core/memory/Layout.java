@@ -14,6 +14,8 @@ final class Layout {
   static final int EXTENSION_CHUNK_COUNT = SLOT_COUNT + 3;
   static final int CACHE_END_PAGE = 3 * CACHE_LINE_WORDS;
   static final int CACHE_REFUSED_SLOT = CACHE_END_PAGE + 1;
+  static final int SPOOL_FIRST_ID = CACHE_END_PAGE + 2;
+  static final int SPOOL_END_ID = CACHE_END_PAGE + 3;
   static final int CACHE_BATCHES = 4 * CACHE_LINE_WORDS;
   static final int CACHE_BATCH_COUNT = 128;
   static final int CACHE_BATCH_WORDS = 3;
@@ -43,7 +45,10 @@ final class Layout {
 
   static final int MAX_CHUNK_COUNT = 16_384;
   static final int CHUNK_TAGS = NODE_WORDS + NodeRegion.MAX_SLOT_COUNT * SLOT_WORDS;
-  static final int WORD_COUNT = CHUNK_TAGS + MAX_CHUNK_COUNT;
+  static final int SPOOL_ROWS = CHUNK_TAGS + MAX_CHUNK_COUNT;
+  static final int SPOOL_ROW_COUNT = 2048;
+  static final int SPOOL_ROW_WORDS = 5;
+  static final int WORD_COUNT = SPOOL_ROWS + SPOOL_ROW_COUNT * SPOOL_ROW_WORDS;
 
   // The data of a slot: its two rings, and two reports.
   static final int ENTRY_HEADER_BYTES = Long.BYTES;

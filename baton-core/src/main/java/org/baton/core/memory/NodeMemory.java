@@ -27,6 +27,7 @@ public final class NodeMemory implements AutoCloseable {
   private final long nodeId;
   private final int slotIndex;
   private final MemberSlot self;
+  private final NodeSpool spool;
   private volatile Head cachedHead;
   private volatile MemberList cachedMembers = new MemberList(0, List.of());
   private volatile LongSupplier task = () -> INITIAL_HEARTBEAT_INTERVAL_NANOS;
@@ -39,6 +40,7 @@ public final class NodeMemory implements AutoCloseable {
     this.region = region;
     this.slotIndex = slotIndex;
     self = new MemberSlot(region, slotIndex, memberId);
+    spool = new NodeSpool(region);
     cachedHead = Head.read(region);
   }
 
@@ -64,6 +66,10 @@ public final class NodeMemory implements AutoCloseable {
   /** Returns a new view of the node's cache. */
   public NodeCache openCache() {
     return new NodeCache(this, region);
+  }
+
+  public NodeSpool getSpool() {
+    return spool;
   }
 
   public long getNodeId() {

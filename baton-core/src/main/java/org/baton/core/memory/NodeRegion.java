@@ -111,6 +111,9 @@ public interface NodeRegion {
   /** Wakes the delivery threads of all other slots below {@code slotCount}. */
   void wakeOtherDeliveryThreads(int slotCount);
 
+  /** Returns the files that the members of this region share. */
+  SpoolStorage getSpoolStorage();
+
   /** Frees the slot. Words stay readable. */
   void close();
 }

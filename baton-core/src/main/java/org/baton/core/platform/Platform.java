@@ -5,7 +5,9 @@ import java.nio.channels.SeekableByteChannel;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.baton.core.memory.InProcessSpoolStorage;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.memory.SpoolStorage;
 import org.baton.core.timing.TimingConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -143,6 +145,11 @@ public interface Platform {
    * #shutDown} closes it, but not its views.
    */
   Optional<NodeMemory> attachNodeMemory(long nodeId);
+
+  /** Returns storage for the spool of a private node. Does not block. */
+  default SpoolStorage createPrivateSpoolStorage() {
+    return new InProcessSpoolStorage();
+  }
 
   /** Creates an empty temporary file that is deleted when it is closed. Blocks. */
   SeekableByteChannel createSpoolFile() throws IOException;

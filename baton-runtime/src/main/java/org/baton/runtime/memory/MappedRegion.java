@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.baton.core.memory.NodeRegion;
+import org.baton.core.memory.SpoolStorage;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
 
@@ -257,6 +258,11 @@ final class MappedRegion implements NodeRegion {
   @Override
   public void wakeOtherDeliveryThreads(int slotCount) {
     threads.wakeOtherDeliveryThreads(ownSlotIndex, slotCount);
+  }
+
+  @Override
+  public SpoolStorage getSpoolStorage() {
+    return file.getSpoolDirectory();
   }
 
   @Override

@@ -26,7 +26,7 @@ public final class NodeDirectory implements AutoCloseable {
   /**
    * Covers the file's layout and the log's records. Members with different versions do not share.
    */
-  private static final int FORMAT_VERSION = 8;
+  private static final int FORMAT_VERSION = 9;
 
   /** A container's default of 64 MiB would hold less than a second of a loaded group's messages. */
   private static final long MIN_FILE_SYSTEM_BYTES = 256 << 20;
@@ -113,7 +113,7 @@ public final class NodeDirectory implements AutoCloseable {
         logPrivateNode(directory.get(), e);
       }
     }
-    return register(InProcessNode.attachPrivately(memberId));
+    return register(InProcessNode.attachPrivately(memberId, new PrivateSpoolStorage()));
   }
 
   /** See {@link org.baton.core.platform.Platform#attachNodeMemory}. */

@@ -25,13 +25,13 @@ import org.baton.runtime.memory.Linux.Lock;
 final class NodeFile {
   static final long HUGE_PAGE_BYTES = 2 << 20;
 
-  private static final Set<PosixFilePermission> OWNER_ONLY =
-      PosixFilePermissions.fromString("rw-------");
+  static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rw-------");
   private static final int USAGE_LOCK_OFFSET = 0;
   private static final int SLOT_LOCKS_OFFSET = 1;
   private static final int CLOSED = -1;
 
   private final Path path;
+  private final SpoolDirectory spoolDirectory;
   private int descriptor;
 
   private NodeFile(Path path) throws IOException {
@@ -40,6 +40,7 @@ final class NodeFile {
       throw new IOException(path + " is not a file of this user with mode 600");
     }
     this.path = path;
+    spoolDirectory = new SpoolDirectory(path);
     descriptor = Linux.openFile(path);
   }
 
@@ -84,6 +85,10 @@ final class NodeFile {
     }
   }
 
+  SpoolDirectory getSpoolDirectory() {
+    return spoolDirectory;
+  }
+
   long readFreeBytes() {
     return getDescriptorPath().toFile().getUsableSpace();
   }
@@ -111,13 +116,18 @@ final class NodeFile {
     return Linux.isByteLocked(descriptor, SLOT_LOCKS_OFFSET + (long) slotIndex);
   }
 
-  /** Releases the locks. The last member deletes the file, and frees its memory at once. */
+  /**
+   * Releases the locks. The last member deletes the file and the spool, and frees their memory at
+   * once.
+   */
   synchronized void close() throws IOException {
+    spoolDirectory.close();
     try {
       Linux.tryLockByte(descriptor, USAGE_LOCK_OFFSET, Lock.NONE);
       if (Linux.tryLockByte(descriptor, USAGE_LOCK_OFFSET, Lock.EXCLUSIVE)) {
         Files.deleteIfExists(path);
         Linux.punchHole(descriptor, MappedRegion.DATA_OFFSET, MappedRegion.DATA_BYTES);
+        spoolDirectory.deleteFiles();
       }
     } finally {
       Linux.closeFile(descriptor);

@@ -40,6 +40,7 @@ public final class Simulation {
           "archive_failures",
           "stream_gaps",
           "history_messages_fetched",
+          "spool_bytes_read",
           "history_segments_copied");
 
   private final long seed;

@@ -26,6 +26,7 @@ import org.baton.api.Peer;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.memory.SpoolStorage;
 import org.baton.core.platform.Disk;
 import org.baton.core.platform.GroupTag;
 import org.baton.core.platform.IndexedDisk;
@@ -636,7 +637,7 @@ public final class SimulatedProcess implements Platform, Network {
   @Override
   public NodeMemory createNodeMemory() {
     return self.sharedMemoryId() == 0 || crashed
-        ? InProcessNode.attachPrivately(self.id())
+        ? InProcessNode.attachPrivately(self.id(), createPrivateSpoolStorage())
         : attachTo(world.createNode(self.id()), self.id());
   }
 
@@ -657,6 +658,11 @@ public final class SimulatedProcess implements Platform, Network {
     nodeMemories.add(
         node.attach(nodeId, self.id(), new SimulatedNodeThread(events, nodeThread, this)));
     return nodeMemories.getLast();
+  }
+
+  @Override
+  public SpoolStorage createPrivateSpoolStorage() {
+    return world.createSpoolStorage();
   }
 
   @Override

@@ -3,7 +3,9 @@ package org.baton.simulator.platform;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -11,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.baton.core.memory.InProcessNode;
+import org.baton.core.memory.InProcessSpoolStorage;
 import org.baton.core.memory.NodeRegion;
 import org.baton.core.node.log.SavedReplica;
 import org.baton.core.stack.HandlerGuard;
@@ -34,6 +37,8 @@ public final class World {
   private boolean hasRealChunks;
   private long maxRepairTailBytes = Long.MAX_VALUE;
   private LongSupplier logBytes = () -> NodeRegion.DEFAULT_LOG_BYTES;
+  private final List<InProcessSpoolStorage> spools = new ArrayList<>();
+  private long spoolBytes;
   private long maxTaskDelayNanos = MICROSECONDS.toNanos(200);
 
   /** {@code traceOutput} receives the lines of the trace, or is null. */
@@ -90,6 +95,7 @@ public final class World {
             hasCosts() ? interner::internBytes : null,
             events::getNanos);
     node.setLogCapacityBytes(logBytes.getAsLong());
+    node.setSpoolStorage(createSpoolStorage());
     node.setSpareBytes(areLogsExtensible ? Long.MAX_VALUE : 0);
     nodesById.put(nodeId, node);
     return node;
@@ -100,6 +106,26 @@ public final class World {
    */
   public void useRealChunks() {
     hasRealChunks = true;
+  }
+
+  InProcessSpoolStorage createSpoolStorage() {
+    var storage = new InProcessSpoolStorage();
+    storage.setCapacityBytes(spoolBytes);
+    spools.add(storage);
+    return storage;
+  }
+
+  /**
+   * Sets the capacity of each node's spool. It starts as 0, as in a full temporary directory, so
+   * that a slow application suffices to make a script read the archives.
+   */
+  public void setSpoolBytes(long byteCount) {
+    spoolBytes = byteCount;
+    spools.forEach(it -> it.setCapacityBytes(byteCount));
+  }
+
+  public List<InProcessSpoolStorage> listSpools() {
+    return List.copyOf(spools);
   }
 
   /** Draws the size of the log of each node that is created from now on. */

@@ -24,6 +24,9 @@ public final class RandomRun {
   /** Odd seeds have one of these tails, so that a pause or a lost block makes a node skip ahead. */
   private static final List<Long> SMALL_TAIL_BYTES = List.of(0L, 0L, 64L << 10, 1L << 20);
 
+  /** A spool is missing, fills, or holds any backlog. */
+  private static final List<Long> SPOOL_BYTES = List.of(0L, 1L << 20, 64L << 20, 64L << 20);
+
   private static final long SMALL_LOG_BYTES = 1536 << 10;
 
   /** Like the smallest real log, it takes 30 records of the largest state, here about 64 KiB. */
@@ -63,6 +66,7 @@ public final class RandomRun {
             cluster -> {
               cluster.getWorld().allowLogExtensions();
               drawLogSizes(cluster.getWorld(), seed, settings.workload());
+              cluster.getWorld().setSpoolBytes(new SeededRandom(~seed).choose(SPOOL_BYTES));
               if (settings.hasClockFaults()) {
                 new ClockSchedule(cluster, seed, settings).start();
               }

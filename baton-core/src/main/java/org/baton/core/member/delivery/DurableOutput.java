@@ -7,6 +7,7 @@ import org.baton.api.ArchiveMember;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.history.MemoryHistory;
+import org.baton.core.member.history.SpoolWriter;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.service.DurabilityGate;
 import org.baton.core.node.execution.AcceptanceMonitor;
@@ -30,6 +31,7 @@ public final class DurableOutput implements DurabilityGate.Output {
   private final List<MessageTap> taps = new CopyOnWriteArrayList<>();
   private final List<ExecutedSlot> slots = new ArrayList<>();
   private final MemoryHistory memoryHistory;
+  private final SpoolWriter spoolWriter;
   private final HistoryFeed historyFeed;
 
   /** The last omitted slot before {@link #slots}, or 0. */
@@ -43,7 +45,9 @@ public final class DurableOutput implements DurabilityGate.Output {
       DeliveryQueue deliveryQueue,
       StatusPublisher status,
       MemoryHistory memoryHistory,
+      SpoolWriter spoolWriter,
       HistoryFeed historyFeed) {
+    this.spoolWriter = spoolWriter;
     this.memoryHistory = memoryHistory;
     this.historyFeed = historyFeed;
     this.sendQueue = sendQueue;
@@ -61,6 +65,11 @@ public final class DurableOutput implements DurabilityGate.Output {
   /** Thread-safe. */
   public MemoryHistory getMemoryHistory() {
     return memoryHistory;
+  }
+
+  /** Thread-safe. */
+  public SpoolWriter getSpoolWriter() {
+    return spoolWriter;
   }
 
   public HistoryFeed getHistoryFeed() {
@@ -150,6 +159,7 @@ public final class DurableOutput implements DurabilityGate.Output {
     ExecutedSlot slot = entry.slot();
     slots.add(slot);
     memoryHistory.append(previous, entry);
+    spoolWriter.append(previous, entry);
     historyFeed.append(previous, entry);
     acceptanceMonitor.recordDelivered(slot);
     if (!taps.isEmpty()) {

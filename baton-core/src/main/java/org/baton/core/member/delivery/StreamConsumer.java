@@ -105,6 +105,7 @@ public final class StreamConsumer {
         status = latest;
         output.setArchiveMembers(latest.archiveMembers());
         output.getMemoryHistory().releaseEntries(latest.consumedSlot());
+        output.getSpoolWriter().pollMembers();
       }
       case StreamRecord.Closed closed -> onClosed(closed);
       case StreamRecord.Failed(String detail) ->

@@ -49,6 +49,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final HistoryClient backfillClient;
 
   private final EntryWorker worker;
+  private final SpoolReader spool;
   private final Clock clock;
   private final List<HistoryReader> readers = new ArrayList<>();
   private final GapFetcher fetcher;
@@ -87,6 +88,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
 
     worker = new EntryWorker(local.platform(), protocolExecutor);
+    spool = new SpoolReader(local, node::getSpool);
     var budget = new ExportBudget(context, local.platform(), protocolExecutor);
     transfer.setExportExecutors(
         request ->
@@ -95,7 +97,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
                 : Optional.of(local.platform().getBackgroundExecutor()));
     fetcher =
         new GapFetcher(
-            context, local, backlog, this::createReader, worker, node::openCache, terminator);
+            context, local, backlog, this::createGapReader, worker, node::openCache, terminator);
     keeperBackfill = new KeeperBackfill(context, memoryHistory, createReader(), worker);
     diskParts = retention.map(it -> createDiskParts(context, protocolExecutor, it));
     diskParts.ifPresent(it -> feed.setDiskStore(it.exporter()));
@@ -112,6 +114,12 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
         new HistoryReader(local, new HistoryClient(clock, transfer, Priority.FOREGROUND), worker);
     reader.setSources(sources);
     readers.add(reader);
+    return reader;
+  }
+
+  private HistoryReader createGapReader() {
+    HistoryReader reader = createReader();
+    reader.setSpool(spool);
     return reader;
   }
 

@@ -3,12 +3,15 @@ package org.baton.core.member.history;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
+import org.baton.core.memory.NodeSpool;
 import org.baton.core.platform.Platform;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Generation;
@@ -51,6 +54,12 @@ public final class HistoryReader {
 
   private record Callbacks(
       Consumer<List<HistoryEntry>> onFetched, Consumer<HistoryFailure> onFailure) {}
+
+  /** Runs in the background, and may block. */
+  @FunctionalInterface
+  private interface ReplyOpener {
+    EntryBatch openReply() throws IOException;
+  }
 
   private static final class Batch {
     final HistoryStart start;
@@ -100,6 +109,7 @@ public final class HistoryReader {
   private long lastSlot;
   private boolean isDownloading;
   private @Nullable Callbacks callbacks;
+  private @Nullable SpoolReader spool;
 
   HistoryReader(LocalMember local, HistoryClient client, EntryWorker worker) {
     this.client = client;
@@ -113,6 +123,14 @@ public final class HistoryReader {
 
   void setSources(List<Peer> sources) {
     client.setSources(sources);
+  }
+
+  /**
+   * Asks the sources only for what {@code value} lacks. A batch of the spool is read to its end,
+   * even beyond a read's {@code lastSlot}.
+   */
+  void setSpool(SpoolReader value) {
+    spool = value;
   }
 
   /** Leaves the blocks of later entries as their source has them. */
@@ -190,15 +208,28 @@ public final class HistoryReader {
   }
 
   private void downloadBatch(HistoryStart start) {
+    SpoolReader local = spool;
+    NodeSpool.Batch spooled = local == null ? null : local.findBatch(start.afterSlot());
+    if (local != null && spooled != null) {
+      var end = new ArchivePosition(spooled.lastSlot(), spooled.lastIndex());
+      nextStart = HistoryStart.after(end);
+      decodeBatch(new Batch(start, end), () -> local.openBatch(spooled, start));
+      return;
+    }
+    long holeEndSlot = local == null ? lastSlot : local.findHoleEnd(start.afterSlot());
+    requestBatch(start, Math.min(lastSlot, holeEndSlot));
+  }
+
+  private void requestBatch(HistoryStart start, long endSlot) {
     isDownloading = true;
     client.sendRequest(
-        new HistoryRequest.Entries(generation, start, lastSlot, batchBytes),
+        new HistoryRequest.Entries(generation, start, endSlot, batchBytes),
         (input, durationNanos) -> {
           var reply = new EntryBatch(input, start);
           isDownloading = false;
           nextStart = HistoryStart.after(reply.getEnd());
-          adaptBatchSize(durationNanos, reply.getEnd().slotIndex() < lastSlot);
-          decodeBatch(new Batch(start, reply.getEnd()), reply);
+          adaptBatchSize(durationNanos, reply.getEnd().slotIndex() < endSlot);
+          decodeBatch(new Batch(start, reply.getEnd()), () -> reply);
           continueReading();
         },
         failure -> {
@@ -212,14 +243,16 @@ public final class HistoryReader {
         });
   }
 
-  private void decodeBatch(Batch batch, EntryBatch reply) {
+  private void decodeBatch(Batch batch, ReplyOpener opener) {
+    var opened = new AtomicReference<EntryBatch>();
     batches.add(batch);
     List<HistoryEntry> entries = new ArrayList<>();
     long maxHeapBytes = Math.max(platform.getMaxHeapBytes() / HEAP_DIVISOR, MIN_BATCH_HEAP_BYTES);
     worker.run(
         entries,
         () -> {
-          try (reply) {
+          try (EntryBatch reply = opener.openReply()) {
+            opened.set(reply);
             reply.readEntries(
                 entries,
                 allocator,
@@ -230,14 +263,17 @@ public final class HistoryReader {
         _ -> {
           if (batches.contains(batch)) {
             batch.entries = entries;
-            heapLimitedBytes =
-                Math.clamp(
-                    reply.estimateFittingBytes(maxHeapBytes / 4 * 3),
-                    MIN_BATCH_BYTES,
-                    MAX_BATCH_BYTES);
-            batchBytes = Math.min(batchBytes, heapLimitedBytes);
-            if (reply.isTruncated()) {
-              truncateAt(batch, entries.getLast().position());
+            EntryBatch reply = opened.get();
+            if (reply != null) {
+              heapLimitedBytes =
+                  Math.clamp(
+                      reply.estimateFittingBytes(maxHeapBytes / 4 * 3),
+                      MIN_BATCH_BYTES,
+                      MAX_BATCH_BYTES);
+              batchBytes = Math.min(batchBytes, heapLimitedBytes);
+              if (reply.isTruncated()) {
+                truncateAt(batch, entries.getLast().position());
+              }
             }
             continueReading();
           } else {

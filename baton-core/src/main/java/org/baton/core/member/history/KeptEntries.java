@@ -97,7 +97,11 @@ final class KeptEntries {
 
   /** Writes what precedes the bytes of {@code entries} in a reply. */
   static void writeHeader(List<Entry> entries, DataOutputStream output) throws IOException {
-    EntryBatch.writeHeader(
-        entries.getFirst().previous(), entries.getLast().position(), FORMAT_VERSION, output);
+    writeHeader(entries.getFirst().previous(), entries.getLast().position(), output);
+  }
+
+  static void writeHeader(ArchivePosition start, ArchivePosition end, DataOutputStream output)
+      throws IOException {
+    EntryBatch.writeHeader(start, end, FORMAT_VERSION, output);
   }
 }

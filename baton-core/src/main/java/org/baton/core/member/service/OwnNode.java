@@ -3,6 +3,7 @@ package org.baton.core.member.service;
 import java.util.Map;
 import org.baton.api.Termination;
 import org.baton.core.memory.NodeCache;
+import org.baton.core.memory.NodeSpool;
 import org.baton.core.service.NodeChoice;
 import org.baton.core.service.NodeRequest;
 import org.baton.core.service.StreamRecord;
@@ -47,6 +48,9 @@ public interface OwnNode {
 
   /** Called after the first epoch. */
   NodeCache openCache();
+
+  /** Requires that this member has entered its node. */
+  NodeSpool getSpool();
 
   /** Called after the first epoch. */
   DurabilityGate getDurabilityGate();

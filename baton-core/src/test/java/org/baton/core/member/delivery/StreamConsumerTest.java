@@ -1,6 +1,7 @@
 package org.baton.core.member.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -16,9 +17,11 @@ import org.baton.api.View;
 import org.baton.core.member.history.CatchUpPort;
 import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.history.MemoryHistory;
+import org.baton.core.member.history.SpoolWriter;
 import org.baton.core.member.send.BarrierSequence;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.transfer.SnapshotDelay;
+import org.baton.core.memory.InProcessNode;
 import org.baton.core.platform.Platform;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.EpochStart;
@@ -169,6 +172,11 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
                 queue,
                 new StatusPublisher(),
                 new MemoryHistory(local, () -> false),
+                new SpoolWriter(
+                    local,
+                    () -> false,
+                    () -> fail("only a delegate reads its report"),
+                    () -> InProcessNode.attachPrivately(SELF.id())),
                 new HistoryFeed(local, new BarrierSequence())),
             _ -> {},
             terminator,
