@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *    4   CRC32C of the preceding fields
  * </pre>
  *
- * <p>One thread at a time writes through a view, and one reads. The other methods are thread-safe.
+ * <p>One thread at a time reads through a view. The other methods are thread-safe.
  */
 public final class NodeCache {
   public static final int CAPACITY_BYTES = 64 << 20;
@@ -216,7 +216,7 @@ public final class NodeCache {
   }
 
   /** Returns the first page, or -1 if the host has no memory for them. */
-  private long reservePages(int pageCount) {
+  private synchronized long reservePages(int pageCount) {
     while (true) {
       long firstPage = region.getWord(Layout.CACHE_END_PAGE);
       long endPage = firstPage + Math.max(pageCount, MIN_BATCH_PAGES);

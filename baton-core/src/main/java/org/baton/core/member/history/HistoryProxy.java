@@ -1,10 +1,12 @@
 package org.baton.core.member.history;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.baton.core.memory.NodeCache;
 import org.baton.core.memory.NodeCache.Batch;
 import org.baton.core.memory.NodeCache.Demand;
@@ -22,8 +24,16 @@ import org.baton.core.timing.TimingConfig;
 final class HistoryProxy {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
 
-  /** The size of one write, and the size below which the batches ahead of a member need another. */
+  /** A member needs another write while the batches and writes ahead of it have fewer bytes. */
+  private static final long AHEAD_BYTES = NodeCache.CAPACITY_BYTES / 8 * 3;
+
+  /** The pending writes and the next one take about this much of the ring. */
   private static final long STEP_BYTES = NodeCache.CAPACITY_BYTES / 4;
+
+  /** Each write decompresses on its own thread, so a host with slow cores uses more of them. */
+  private static final int MAX_WRITE_COUNT = 3;
+
+  private static final long WRITE_BYTES = STEP_BYTES / (MAX_WRITE_COUNT + 1);
 
   /** A batch is readable once it is complete, so a write consists of several. */
   private static final long MIN_BATCH_BYTES = 1 << 20;
@@ -33,6 +43,26 @@ final class HistoryProxy {
 
   private static final int HOLD_DIVISOR = 4;
 
+  /**
+   * The written slots add this part of their time span to the budget for holds. The members thus
+   * stay together while the slowest has 1.5 times the rate of the stream.
+   */
+  private static final int PROGRESS_DIVISOR = 2;
+
+  private static final class Write {
+    final long afterSlot;
+    final long lastSlot;
+    final long byteCount;
+    volatile boolean hasSucceeded;
+    boolean isFinished;
+
+    Write(long afterSlot, long lastSlot, long byteCount) {
+      this.afterSlot = afterSlot;
+      this.lastSlot = lastSlot;
+      this.byteCount = byteCount;
+    }
+  }
+
   private final LocalMember local;
   private final ByteBufAllocator allocator;
   private final NodeCache cache;
@@ -40,11 +70,14 @@ final class HistoryProxy {
   private final EntryWorker worker;
   private final Backoff backoff = new Backoff(TIMING.getGracePeriodNanos());
 
-  /** The consecutive entries that were fetched, and did not fit the last write. */
-  private List<HistoryEntry> unwritten = List.of();
+  /** The consecutive entries that were fetched, and that no write has taken yet. */
+  private final ArrayDeque<HistoryEntry> unwritten = new ArrayDeque<>();
+
+  /** The unfinished writes, and the finished ones that have started after them. */
+  private final ArrayDeque<Write> writes = new ArrayDeque<>();
 
   private Generation generation = HistoryReader.MEMORY_ONLY;
-  private boolean isBusy;
+  private boolean isFetching;
   private long retryNanos;
   private long pollNanos;
   private long holdBudgetNanos = MAX_HOLD_NANOS;
@@ -52,6 +85,11 @@ final class HistoryProxy {
 
   /** The highest durable slot that a member has named. */
   private long lastSlot;
+
+  /** The last entry that a write has taken. */
+  private long writtenSlot = -1;
+
+  private long writtenTimeMicros;
 
   HistoryProxy(LocalMember local, NodeCache cache, HistoryReader reader, EntryWorker worker) {
     this.local = local;
@@ -63,7 +101,7 @@ final class HistoryProxy {
     retryNanos = pollNanos;
   }
 
-  /** Starts the next write, if this member is the proxy and one is due. */
+  /** Starts the writes that are due, if this member is the proxy. */
   void pollDemands(Generation latest) {
     generation = latest;
     long elapsedNanos = local.platform().nanoTime() - pollNanos;
@@ -71,7 +109,7 @@ final class HistoryProxy {
     holdBudgetNanos += elapsedNanos / HOLD_DIVISOR - (isHolding ? elapsedNanos : 0);
     holdBudgetNanos = Math.min(holdBudgetNanos, MAX_HOLD_NANOS);
     isHolding = false;
-    if (isBusy) {
+    if (isFetching) {
       return;
     }
     List<Demand> demands = cache.listDemands(TIMING.toleratedPauseNanos());
@@ -81,71 +119,121 @@ final class HistoryProxy {
     } else if (pollNanos - retryNanos >= 0) {
       demands.forEach(demand -> lastSlot = Math.max(lastSlot, demand.lastSlot()));
       demands.sort(Comparator.comparingLong(Demand::afterSlot));
-      serveLowestDemand(demands);
+      for (boolean mayWrite = true; mayWrite && canStartWrite(); ) {
+        mayWrite = serveLowestDemand(demands);
+      }
     }
   }
 
   /** Frees the entries that no background task owns. */
   void discardEntries() {
     unwritten.forEach(HistoryEntry::release);
-    unwritten = List.of();
+    unwritten.clear();
   }
 
-  private void serveLowestDemand(List<Demand> demands) {
+  private boolean canStartWrite() {
+    return writes.size() < MAX_WRITE_COUNT
+        && writes.stream().mapToLong(it -> it.byteCount).sum() <= STEP_BYTES - WRITE_BYTES;
+  }
+
+  /** Returns true if it has started a write of entries that were already fetched. */
+  private boolean serveLowestDemand(List<Demand> demands) {
     long lowerEndSlot = Long.MAX_VALUE;
     boolean wouldOverwrite = false;
     for (Demand demand : demands) {
-      List<Batch> batches = cache.listBatchesAfter(demand.afterSlot());
-      long endSlot = batches.isEmpty() ? demand.afterSlot() : batches.getLast().lastSlot();
-      if (endSlot < demand.lastSlot()
-          && batches.stream().mapToLong(Batch::getReservedBytes).sum() < STEP_BYTES) {
-        isHolding = holdBudgetNanos > 0 && (wouldOverwrite || lowerEndSlot < endSlot);
-        if (!isHolding) {
-          fetchEntries(endSlot);
+      List<Batch> batches = new ArrayList<>();
+      long endSlot = addBatches(demand.afterSlot(), batches);
+      long pendingBytes = 0;
+      for (Write write : writes) {
+        if (write.afterSlot <= endSlot && endSlot < write.lastSlot) {
+          pendingBytes += write.byteCount;
+          endSlot = addBatches(write.lastSlot, batches);
         }
-        return;
+      }
+      if (endSlot < demand.lastSlot()
+          && pendingBytes + batches.stream().mapToLong(Batch::getReservedBytes).sum()
+              < AHEAD_BYTES) {
+        isHolding = holdBudgetNanos > 0 && (wouldOverwrite || lowerEndSlot < endSlot);
+        return !isHolding && writeOrFetch(endSlot);
       }
       lowerEndSlot = endSlot < demand.lastSlot() ? Math.min(lowerEndSlot, endSlot) : lowerEndSlot;
       wouldOverwrite |= batches.stream().anyMatch(it -> !cache.outlastsWrite(it, STEP_BYTES));
     }
+    return false;
   }
 
-  private void fetchEntries(long afterSlot) {
-    isBusy = true;
-    if (!unwritten.isEmpty() && unwritten.getFirst().previous().slotIndex() == afterSlot) {
-      writeEntries(afterSlot, unwritten);
-      return;
+  /** Adds the consecutive batches after {@code afterSlot} to {@code target}. Returns their end. */
+  private long addBatches(long afterSlot, List<Batch> target) {
+    return target.addAll(cache.listBatchesAfter(afterSlot))
+        ? target.getLast().lastSlot()
+        : afterSlot;
+  }
+
+  /** Returns false if it has to fetch the slot after {@code afterSlot}. */
+  private boolean writeOrFetch(long afterSlot) {
+    if (!unwritten.isEmpty() && unwritten.element().previous().slotIndex() == afterSlot) {
+      startWrite();
+      return true;
     }
     discardEntries();
+    isFetching = true;
     reader.fetchEntries(
         generation,
         new HistoryStart(afterSlot, 0),
         lastSlot,
-        entries -> writeEntries(afterSlot, entries),
-        failure -> onFailure(afterSlot, failure == HistoryFailure.NOT_RETAINED));
+        entries -> {
+          isFetching = false;
+          unwritten.addAll(entries);
+          startWrite();
+          pollDemands(generation);
+        },
+        failure -> {
+          isFetching = false;
+          onFailure(afterSlot, failure == HistoryFailure.NOT_RETAINED);
+        });
+    return false;
   }
 
-  private void writeEntries(long afterSlot, List<HistoryEntry> entries) {
-    int count = 0;
-    for (long byteCount = 0; count < entries.size() && byteCount < STEP_BYTES / 4 * 3; count++) {
-      byteCount += countBlockBytes(entries.get(count));
+  private void startWrite() {
+    List<HistoryEntry> entries = new ArrayList<>();
+    long byteCount = 0;
+    while (!unwritten.isEmpty() && byteCount < WRITE_BYTES) {
+      entries.add(unwritten.remove());
+      byteCount += countBlockBytes(entries.getLast());
     }
-    List<HistoryEntry> written = List.copyOf(entries.subList(0, count));
-    unwritten = List.copyOf(entries.subList(count, entries.size()));
-    var isWritten = new AtomicBoolean();
+    HistoryEntry last = entries.getLast();
+    var write =
+        new Write(
+            entries.getFirst().previous().slotIndex(), last.position().slotIndex(), byteCount);
+    if (write.afterSlot == writtenSlot) {
+      long spanNanos = MICROSECONDS.toNanos(last.slot().timeMicros() - writtenTimeMicros);
+      holdBudgetNanos += Math.clamp(spanNanos / PROGRESS_DIVISOR, 0, MAX_HOLD_NANOS);
+    }
+    writtenSlot = write.lastSlot;
+    writtenTimeMicros = last.slot().timeMicros();
+    writes.add(write);
     worker.run(
-        written,
-        () -> isWritten.set(tryWriteBatches(written)),
+        entries,
+        () -> write.hasSucceeded = tryWriteBatches(entries),
         _ -> {
-          written.forEach(HistoryEntry::release);
-          if (isWritten.get()) {
-            isBusy = false;
-            backoff.reset();
-            pollDemands(generation);
-          } else {
-            onFailure(afterSlot, true);
-          }
+          entries.forEach(HistoryEntry::release);
+          write.isFinished = true;
+          removeFinishedWrites();
+          pollDemands(generation);
         });
+  }
+
+  private void removeFinishedWrites() {
+    while (!writes.isEmpty() && writes.element().isFinished) {
+      Write write = writes.remove();
+      if (write.hasSucceeded) {
+        backoff.reset();
+      } else {
+        // The cache names one refused slot, which must be the first.
+        writes.clear();
+        onFailure(write.afterSlot, true);
+      }
+    }
   }
 
   /** Returns false unless the cache has taken the first batch. Runs in the background. */
@@ -166,7 +254,6 @@ final class HistoryProxy {
 
   /** After a refusal, each member fetches for itself, and so learns the cause. */
   private void onFailure(long afterSlot, boolean isRefusal) {
-    isBusy = false;
     if (isRefusal) {
       cache.markRefused(afterSlot);
     }
