@@ -19,7 +19,6 @@ import org.baton.simulator.cost.Hardware;
 import org.baton.simulator.cost.Host;
 import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.SimulatedProcess;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -54,9 +53,6 @@ class LaggingHostsTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "O48: lagging hosts share the link of one archive while the others are idle",
-      failure = "\\[lag increases, with 1 of 3 archives serving\\] Expecting empty but was: .*")
   void twoHostsReduceTheirLag() {
     assertLagsDecrease(2);
   }

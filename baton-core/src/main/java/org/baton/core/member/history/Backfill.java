@@ -104,8 +104,8 @@ final class Backfill {
   private void requestSegment(Gap gap) {
     client.sendRequest(
         new HistoryRequest.Segment(generation, gap.end()),
-        (reply, durationNanos) -> {
-          long startNanos = clock.getNanos() - durationNanos;
+        (reply, timing) -> {
+          long startNanos = clock.getNanos() - timing.durationNanos();
           diskQueue.run(
               () -> storeSegment(gap, reply),
               isRetained -> {

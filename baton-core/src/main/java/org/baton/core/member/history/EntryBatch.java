@@ -85,6 +85,10 @@ public final class EntryBatch implements Closeable {
     return bytes.writeInt(payload.remaining()).writeBytes(payload);
   }
 
+  ArchivePosition getStart() {
+    return start;
+  }
+
   ArchivePosition getEnd() {
     return end;
   }

@@ -3,6 +3,7 @@ package org.baton.core.member.history;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,12 +16,11 @@ import org.baton.api.Peer;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.service.Clock;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
- * Sends one request at a time, to one source after another, until one has the data. If all that may
- * have it are busy, it waits in the shortest of their queues.
+ * Sends a request to one source after another, until one has the data. If all that may have it are
+ * busy, it waits in the shortest of their queues.
  */
 final class HistoryClient {
   private static final Logger LOG = PlainTextLogger.getLogger(HistoryClient.class);
@@ -31,13 +31,21 @@ final class HistoryClient {
   /** Takes over {@code reply}, unless it throws. The next source is then asked. */
   @FunctionalInterface
   interface ReplyHandler {
-    void onReply(InputStream reply, long durationNanos) throws IOException;
+    void onReply(InputStream reply, Timing timing) throws IOException;
+  }
+
+  /** A download, which has spent its first {@code queuedNanos} in the queue of its source. */
+  record Timing(Peer source, long startNanos, long queuedNanos, long endNanos) {
+    long durationNanos() {
+      return Math.max(endNanos - startNanos - queuedNanos, queuedNanos / WAIT_DIVISOR);
+    }
   }
 
   private static final class Call {
     final HistoryRequest request;
     final ReplyHandler handler;
     final Consumer<HistoryFailure> onFailure;
+    final boolean asksOneSource;
     final Set<Peer> failedSources = new HashSet<>();
 
     /** The last position in the queue of each busy source. */
@@ -46,7 +54,12 @@ final class HistoryClient {
     /** How many of {@link #failedSources} lack the data. */
     int lackCount;
 
-    Call(HistoryRequest request, ReplyHandler handler, Consumer<HistoryFailure> onFailure) {
+    Call(
+        HistoryRequest request,
+        ReplyHandler handler,
+        Consumer<HistoryFailure> onFailure,
+        boolean asksOneSource) {
+      this.asksOneSource = asksOneSource;
       this.request = request;
       this.handler = handler;
       this.onFailure = onFailure;
@@ -79,8 +92,11 @@ final class HistoryClient {
   /** The first is the current source. */
   private final ArrayDeque<Peer> sources = new ArrayDeque<>();
 
-  private @Nullable Attempt current;
+  /** One for each pending call, oldest first. */
+  private final List<Attempt> attempts = new ArrayList<>();
+
   private long queuedNanos;
+  private long queuedEndNanos = Long.MIN_VALUE;
 
   HistoryClient(
       Clock clock, FileTransfer<HistoryRequest> transfer, FileTransfer.Priority priority) {
@@ -93,17 +109,39 @@ final class HistoryClient {
   void setSources(List<Peer> latest) {
     sources.clear();
     sources.addAll(latest);
-    if (current != null && sources.remove(current.source)) {
-      sources.addFirst(current.source);
-    } else if (current != null) {
-      sendRequest(current.call.request, current.call.handler, current.call.onFailure);
+    if (!attempts.isEmpty() && sources.remove(attempts.getLast().source)) {
+      sources.addFirst(attempts.getLast().source);
+    }
+    for (Attempt attempt : List.copyOf(attempts)) {
+      Call call = attempt.call;
+      if (!latest.contains(attempt.source) && attempts.remove(attempt)) {
+        if (call.asksOneSource) {
+          call.onFailure.accept(HistoryFailure.UNAVAILABLE);
+        } else {
+          sendRequest(call.request, call.handler, call.onFailure);
+        }
+      }
     }
   }
 
   /** {@code onFailure} runs once every source has failed, or lacks the data. */
   void sendRequest(
       HistoryRequest request, ReplyHandler handler, Consumer<HistoryFailure> onFailure) {
-    startAttempt(new Call(request, handler, onFailure));
+    startAttempt(new Call(request, handler, onFailure, false));
+  }
+
+  /** Asks no other source, and waits in this one's queue. Requires {@link #hasSource}. */
+  void sendToCurrentSource(
+      HistoryRequest request, ReplyHandler handler, Consumer<HistoryFailure> onFailure) {
+    startAttempt(new Call(request, handler, onFailure, true));
+  }
+
+  boolean hasSource() {
+    return !sources.isEmpty();
+  }
+
+  boolean isCurrentSource(Peer source) {
+    return source.equals(sources.peek());
   }
 
   /** Returns the total time that the requests have spent in the queues of busy sources. */
@@ -111,9 +149,16 @@ final class HistoryClient {
     return queuedNanos;
   }
 
-  /** No callback of the current request runs. */
-  void cancelRequest() {
-    current = null;
+  /** No callback of the pending requests runs. */
+  void cancelRequests() {
+    attempts.clear();
+  }
+
+  /** Does nothing unless {@code source} is one of the sources. */
+  void selectSource(Peer source) {
+    while (sources.contains(source) && !isCurrentSource(source)) {
+      selectNextSource();
+    }
   }
 
   void selectNextSource() {
@@ -132,19 +177,16 @@ final class HistoryClient {
   private void startAttempt(Call call) {
     Peer source = findSource(call).orElse(null);
     if (source == null) {
-      current = null;
       call.onFailure.accept(
           call.lackCount > 0 && call.lackCount == call.failedSources.size()
               ? HistoryFailure.NOT_RETAINED
               : HistoryFailure.UNAVAILABLE);
       return;
     }
-    while (!sources.element().equals(source)) {
-      selectNextSource();
-    }
+    selectSource(source);
     var attempt = new Attempt(call, source, clock.getNanos());
-    attempt.isCommitted = call.queuePositions.containsKey(source);
-    current = attempt;
+    attempt.isCommitted = call.asksOneSource || call.queuePositions.containsKey(source);
+    attempts.add(attempt);
     transfer.download(
         source,
         call.request,
@@ -161,52 +203,60 @@ final class HistoryClient {
   }
 
   private boolean shouldKeepWaiting(Attempt attempt, int queuePosition) {
-    if (!attempt.equals(current)) {
+    if (!attempts.contains(attempt)) {
       return false;
     }
     if (queuePosition > 0 && !attempt.isCommitted) {
       attempt.call.queuePositions.put(attempt.source, queuePosition);
       if (!findSource(attempt.call).orElseThrow().equals(attempt.source)) {
+        attempts.remove(attempt);
         startAttempt(attempt.call);
         return false;
       }
       attempt.isCommitted = true;
     }
     if (attempt.isCommitted) {
-      queuedNanos += clock.getNanos() - attempt.turnNanos;
-      attempt.turnNanos = clock.getNanos();
+      long nowNanos = clock.getNanos();
+      queuedNanos += nowNanos - Math.max(attempt.turnNanos, queuedEndNanos);
+      queuedEndNanos = nowNanos;
+      attempt.turnNanos = nowNanos;
     }
     return true;
   }
 
   private void acceptReply(Attempt attempt, InputStream reply) throws IOException {
     try {
-      if (!attempt.equals(current) || reply.read() != 1) {
+      if (!attempts.contains(attempt) || reply.read() != 1) {
         reply.close();
         onFailure(attempt, "the source does not retain it", true);
         return;
       }
       long waitNanos = attempt.turnNanos - attempt.startNanos;
       attempt.call.handler.onReply(
-          reply, Math.max(clock.getNanos() - attempt.turnNanos, waitNanos / WAIT_DIVISOR));
+          reply, new Timing(attempt.source, attempt.startNanos, waitNanos, clock.getNanos()));
     } catch (IOException e) {
       try (reply) {
         throw e;
       }
     }
-    // The handler may have sent the next request.
-    if (attempt.equals(current)) {
-      current = null;
-    }
+    attempts.remove(attempt);
   }
 
   private void onFailure(Attempt attempt, String reason, boolean lacksData) {
-    if (attempt.equals(current)) {
-      LOG.debug("no {} from {}: {}", attempt.call.request, attempt.source, reason);
-      attempt.call.failedSources.add(attempt.source);
-      attempt.call.lackCount += lacksData ? 1 : 0;
+    if (!attempts.remove(attempt)) {
+      return;
+    }
+    Call call = attempt.call;
+    LOG.debug("no {} from {}: {}", call.request, attempt.source, reason);
+    if (isCurrentSource(attempt.source) && !(call.asksOneSource && lacksData)) {
       selectNextSource();
-      startAttempt(attempt.call);
+    }
+    if (call.asksOneSource) {
+      call.onFailure.accept(lacksData ? HistoryFailure.NOT_RETAINED : HistoryFailure.UNAVAILABLE);
+    } else {
+      call.failedSources.add(attempt.source);
+      call.lackCount += lacksData ? 1 : 0;
+      startAttempt(call);
     }
   }
 }

@@ -175,6 +175,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     hasEntered = true;
     // A voter is evicted if it receives nothing, whereas a checkpoint's replay can wait.
     transfer.setUrgentReceivers(reader -> roster.isVoter(reader.id()));
+    readers.forEach(it -> it.setState(state));
     List<Peer> latest = HistorySources.listSources(state, local.self());
     if (!latest.equals(sources)) {
       sources = latest;

@@ -15,8 +15,8 @@ import org.baton.core.memory.NodeSpool;
 import org.baton.core.platform.Platform;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Generation;
+import org.baton.core.state.GroupState;
 import org.baton.core.system.LocalMember;
-import org.baton.core.timing.TimingConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,24 +33,21 @@ public final class HistoryReader {
   /** A batch takes at most about this many times its limit once it is decompressed. */
   static final int MAX_EXPANSION = 4;
 
-  private static final int MIN_BATCH_BYTES = 128 << 10;
-
   /** A reader's and a backlog's batches then stay below {@code retentionBytes}. */
   private static final int RETENTION_DIVISOR = 32;
 
   /** A reader and a backlog hold up to five batches, which then take a quarter of the heap. */
   private static final int HEAP_DIVISOR = 20;
 
-  /** Suffices for {@link #MIN_BATCH_BYTES} of entries with one small message each. */
+  /**
+   * Suffices for {@link HistoryPipeline#MIN_BATCH_BYTES} of entries with one small message each.
+   */
   private static final int MIN_BATCH_HEAP_BYTES = 2 << 20;
 
   /**
    * One thread decompresses too little for a member that catches up with the main job's traffic.
    */
   private static final int MAX_READ_AHEAD_COUNT = 3;
-
-  /** A batch is readable only once it is complete, and occupies its source until then. */
-  private static final long TARGET_BATCH_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
   private record Callbacks(
       Consumer<List<HistoryEntry>> onFetched, Consumer<HistoryFailure> onFailure) {}
@@ -78,19 +75,11 @@ public final class HistoryReader {
     }
   }
 
-  private final HistoryClient client;
+  private final HistoryPipeline pipeline;
   private final EntryWorker worker;
   private final ByteBufAllocator allocator;
   private final Platform platform;
   private final int maxBatchBytes;
-
-  /** The size of a batch whose objects fit the heap, if its entries resemble the last ones. */
-  private int heapLimitedBytes = MAX_BATCH_BYTES;
-
-  private int batchBytes = MIN_BATCH_BYTES;
-  private boolean wasEnlarged;
-
-  private int readAheadCount = 1;
 
   /**
    * The last call found the reading ahead complete, so more than one batch would only take memory.
@@ -108,21 +97,28 @@ public final class HistoryReader {
   private Generation generation = MEMORY_ONLY;
   private long lastSlot;
   private boolean isDownloading;
+  private boolean wasSpooled;
   private @Nullable Callbacks callbacks;
   private @Nullable SpoolReader spool;
 
   HistoryReader(LocalMember local, HistoryClient client, EntryWorker worker) {
-    this.client = client;
     this.worker = worker;
     platform = local.platform();
     allocator = local.platform().getNetwork().getAllocator();
     maxBatchBytes =
         Math.clamp(
-            local.config().retentionBytes() / RETENTION_DIVISOR, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+            local.config().retentionBytes() / RETENTION_DIVISOR,
+            HistoryPipeline.MIN_BATCH_BYTES,
+            MAX_BATCH_BYTES);
+    pipeline = new HistoryPipeline(local, client, maxBatchBytes);
   }
 
   void setSources(List<Peer> sources) {
-    client.setSources(sources);
+    pipeline.setSources(sources);
+  }
+
+  void setState(GroupState state) {
+    pipeline.setState(state);
   }
 
   /**
@@ -140,11 +136,11 @@ public final class HistoryReader {
 
   /** See {@link HistoryClient#getQueuedNanos}. */
   long getQueuedNanos() {
-    return client.getQueuedNanos();
+    return pipeline.getQueuedNanos();
   }
 
   void resetBatchSize() {
-    batchBytes = MIN_BATCH_BYTES;
+    pipeline.resetBatchSize();
   }
 
   /**
@@ -178,7 +174,7 @@ public final class HistoryReader {
     batches.clear();
     nextStart = null;
     isDownloading = false;
-    client.cancelRequest();
+    pipeline.discardRequests();
   }
 
   private void continueReading() {
@@ -191,12 +187,12 @@ public final class HistoryReader {
       if (entries.isEmpty() || end.isAfter(entries.getLast().position())) {
         // The source's copy is damaged, or this member has run out of memory.
         discardBatches();
-        client.selectNextSource();
+        pipeline.selectNextSource();
       }
     }
     if (!isDownloading
         && nextStart != null
-        && batches.size() < (isCallerSlower ? 1 : readAheadCount)
+        && batches.size() < getReadAheadCount()
         && (nextStart.afterSlot() < lastSlot || (callbacks != null && batches.isEmpty()))) {
       downloadBatch(nextStart);
     }
@@ -207,9 +203,16 @@ public final class HistoryReader {
     }
   }
 
+  /** On a slower link, more than one batch ahead could waste it. */
+  private int getReadAheadCount() {
+    boolean isFast = wasSpooled ? maxBatchBytes == MAX_BATCH_BYTES : pipeline.isFast();
+    return isFast && !isCallerSlower ? MAX_READ_AHEAD_COUNT : 1;
+  }
+
   private void downloadBatch(HistoryStart start) {
     SpoolReader local = spool;
     NodeSpool.Batch spooled = local == null ? null : local.findBatch(start.afterSlot());
+    wasSpooled = spooled != null;
     if (local != null && spooled != null) {
       var end = new ArchivePosition(spooled.lastSlot(), spooled.lastIndex());
       nextStart = HistoryStart.after(end);
@@ -222,13 +225,13 @@ public final class HistoryReader {
 
   private void requestBatch(HistoryStart start, long endSlot) {
     isDownloading = true;
-    client.sendRequest(
-        new HistoryRequest.Entries(generation, start, endSlot, batchBytes),
-        (input, durationNanos) -> {
-          var reply = new EntryBatch(input, start);
+    pipeline.fetchBatch(
+        generation,
+        start,
+        endSlot,
+        reply -> {
           isDownloading = false;
           nextStart = HistoryStart.after(reply.getEnd());
-          adaptBatchSize(durationNanos, reply.getEnd().slotIndex() < endSlot);
           decodeBatch(new Batch(start, reply.getEnd()), () -> reply);
           continueReading();
         },
@@ -265,12 +268,7 @@ public final class HistoryReader {
             batch.entries = entries;
             EntryBatch reply = opened.get();
             if (reply != null) {
-              heapLimitedBytes =
-                  Math.clamp(
-                      reply.estimateFittingBytes(maxHeapBytes / 4 * 3),
-                      MIN_BATCH_BYTES,
-                      MAX_BATCH_BYTES);
-              batchBytes = Math.min(batchBytes, heapLimitedBytes);
+              pipeline.limitBatchSize(reply.estimateFittingBytes(maxHeapBytes / 4 * 3));
               if (reply.isTruncated()) {
                 truncateAt(batch, entries.getLast().position());
               }
@@ -290,25 +288,6 @@ public final class HistoryReader {
     batch.end = end;
     nextStart = HistoryStart.after(end);
     isDownloading = false;
-    client.cancelRequest();
-  }
-
-  /** A doubled batch may take twice the target without showing that its source is slow. */
-  private void adaptBatchSize(long durationNanos, boolean isFull) {
-    int previousBytes = batchBytes;
-    if (durationNanos > TARGET_BATCH_NANOS) {
-      batchBytes = Math.max(batchBytes / 2, MIN_BATCH_BYTES);
-    } else if (isFull) {
-      batchBytes = Math.min(2 * batchBytes, Math.min(maxBatchBytes, heapLimitedBytes));
-    }
-    if (durationNanos > (wasEnlarged ? 2 : 1) * TARGET_BATCH_NANOS) {
-      client.selectNextSource();
-    }
-    // On a slower link, more than one batch ahead could waste it.
-    readAheadCount =
-        durationNanos < TARGET_BATCH_NANOS && batchBytes == maxBatchBytes
-            ? MAX_READ_AHEAD_COUNT
-            : 1;
-    wasEnlarged = batchBytes > previousBytes;
+    pipeline.discardRequests();
   }
 }

@@ -17,6 +17,8 @@ import org.baton.core.state.ViewRecord;
 
 /** Lists the members that may hold history, in the order in which this member asks them. */
 final class HistorySources {
+  private static final int MIN_QUEUING_LEVEL = 3;
+
   private HistorySources() {}
 
   static List<Peer> listSources(GroupState state, Peer self) {
@@ -44,6 +46,22 @@ final class HistorySources {
                 .thenComparing(delegates::contains)
                 .thenComparingLong(it -> it.id() ^ self.id()))
         .toList();
+  }
+
+  /** Matches the sources that should have all of the recent history, and are not demoted. */
+  static Predicate<Peer> matchPreferred(GroupState state) {
+    Set<Long> ids =
+        state
+            .durability()
+            .map(Durability::collectArchivingIds)
+            .orElseGet(() -> MemoryHistory.selectLongKeeperIds(state.membership()));
+    return it -> ids.contains(it.id()) && !state.membership().roles().demoted().contains(it);
+  }
+
+  /** An earlier release refuses a fourth request, so one reader's pipeline would exclude others. */
+  static boolean queuesRequests(GroupState state) {
+    return state.features().releases().stream()
+        .allMatch(it -> it.release().maxLevel() >= MIN_QUEUING_LEVEL);
   }
 
   private static Predicate<Peer> matchFormerArchives(Durability durability) {

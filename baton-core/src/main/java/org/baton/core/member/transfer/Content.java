@@ -37,6 +37,7 @@ final class Content {
   private final BitSet receivedChunks = new BitSet();
   private final BitSet storedChunks = new BitSet();
   private int chunkCount = Integer.MAX_VALUE;
+  private long byteCount;
   private @Nullable String failure;
 
   /** {@code onChange} runs after each stored chunk, and after a failure. */
@@ -94,7 +95,7 @@ final class Content {
           spool.writeChunk(chunkIndex, chunk);
           return chunk;
         },
-        _ -> markStored(chunkIndex, Spool.isLast(chunk)));
+        _ -> markStored(chunkIndex, chunk.length));
   }
 
   void readChunk(int chunkIndex, Consumer<byte[]> onRead) {
@@ -142,8 +143,8 @@ final class Content {
       protocolExecutor.execute(() -> failProduction(e));
       throw e;
     }
-    boolean last = Spool.isLast(chunk);
-    protocolExecutor.execute(() -> markStored(chunkIndex, last));
+    int chunkBytes = chunk.length;
+    protocolExecutor.execute(() -> markStored(chunkIndex, chunkBytes));
   }
 
   void failProduction(Throwable cause) {
@@ -153,11 +154,12 @@ final class Content {
     }
   }
 
-  private void markStored(int chunkIndex, boolean last) {
+  private void markStored(int chunkIndex, int chunkBytes) {
     if (failure == null) {
       receivedChunks.set(chunkIndex);
       storedChunks.set(chunkIndex);
-      if (last) {
+      if (chunkBytes < Spool.CHUNK_BYTES) {
+        byteCount = (long) chunkIndex * Spool.CHUNK_BYTES + chunkBytes;
         chunkCount = chunkIndex + 1;
       }
       onChange.accept(this);
@@ -175,7 +177,7 @@ final class Content {
 
   /** Opens complete content, for any thread. Reads within the first chunk do not block. */
   InputStream openStream(Runnable onClose) {
-    return new SpoolInputStream(spool, onClose);
+    return new SpoolInputStream(spool, byteCount, onClose);
   }
 
   /** Tells whether the bytes are deleted, which after a failure happens in the background. */

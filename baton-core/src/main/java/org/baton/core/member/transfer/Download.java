@@ -46,7 +46,7 @@ final class Download {
   private final Backoff backoff = new Backoff(TimingConfig.DEFAULT.getGracePeriodNanos());
   private final FailureHandler failureHandler;
 
-  /** The source's own key for the content. Until it is known, the window is one chunk. */
+  /** The source's own key for the content. Until it is known, only a file has its window. */
   private @Nullable ContentKey resolvedKey;
 
   private Consumer<ChunkTransfer.Preparing> waitListener = _ -> {};
@@ -134,7 +134,8 @@ final class Download {
 
   void requestNewChunks(Channel<ChunkTransfer.Control> channel) {
     int start = Math.max(requestedEnd, content.getStoredPrefix());
-    int windowEnd = content.getStoredPrefix() + (resolvedKey == null ? 1 : limits.windowChunks());
+    boolean hasWindow = resolvedKey != null || content.getKey() instanceof ContentKey.File;
+    int windowEnd = content.getStoredPrefix() + (hasWindow ? limits.windowChunks() : 1);
     requestedEnd = Math.max(requestedEnd, windowEnd);
     requestMissingChunks(channel, start);
   }

@@ -8,12 +8,14 @@ import java.util.Objects;
 /** Reads a complete {@link Spool} from its start. */
 final class SpoolInputStream extends InputStream {
   private final Spool spool;
+  private final long byteCount;
   private final Runnable onClose;
   private ByteBuffer chunk = ByteBuffer.allocate(0);
   private int nextChunkIndex;
   private boolean atLastChunk;
 
-  SpoolInputStream(Spool spool, Runnable onClose) {
+  SpoolInputStream(Spool spool, long byteCount, Runnable onClose) {
+    this.byteCount = byteCount;
     this.spool = spool;
     this.onClose = onClose;
   }
@@ -29,9 +31,16 @@ final class SpoolInputStream extends InputStream {
     if (maxBytes > 0 && !fillChunk()) {
       return -1;
     }
-    int byteCount = Math.min(maxBytes, chunk.remaining());
-    chunk.get(bytes, offset, byteCount);
-    return byteCount;
+    int copiedBytes = Math.min(maxBytes, chunk.remaining());
+    chunk.get(bytes, offset, copiedBytes);
+    return copiedBytes;
+  }
+
+  /** Counts all unread bytes, including those in the spool's file. */
+  @Override
+  public int available() {
+    long laterBytes = Math.max(byteCount - (long) nextChunkIndex * Spool.CHUNK_BYTES, 0);
+    return (int) Math.min(laterBytes + chunk.remaining(), Integer.MAX_VALUE);
   }
 
   @Override

@@ -6,9 +6,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.member.transfer.ChunkTransfer.Preparing;
 import org.baton.core.member.transfer.ChunkTransfer.Request;
@@ -19,7 +21,7 @@ import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
 
 /**
- * Limits a source's concurrent uploads, and gives the other receivers their turns. It holds the
+ * Limits the receivers that a source serves at once, and gives the others their turns. It holds the
  * first request of each waiting download, and answers it with {@link Preparing}, which restarts the
  * receiver's timeout. The lowest rank is served first, and equal ranks in their order of arrival.
  */
@@ -38,6 +40,7 @@ final class UploadQueue {
   /**
    * The rules of one queue.
    *
+   * @param maxUploadCount the uploads to one receiver share a connection, and count as one
    * @param idleTimeoutNanos an upload does not count while its receiver is silent for this long
    * @param maxTurnNanos nor after this long, so that slow receivers cannot occupy the source
    * @param multipliesSources each receiver becomes a source, to which waiting ones are referred
@@ -180,9 +183,12 @@ final class UploadQueue {
   private void startUploads() {
     long nowNanos = clock.getNanos();
     removeUploads(it -> nowNanos - it.heardNanos > EXPIRY_NANOS);
-    while (!waiting.isEmpty() && hasCapacity(nowNanos)) {
-      Upload next = findNextUpload().orElse(null);
-      if (next == null) {
+    while (!waiting.isEmpty() && running.size() / OVERCOMMIT_FACTOR < policy.maxUploadCount()) {
+      Predicate<Upload> hasCapacity = matchCapacity(nowNanos);
+      Upload next =
+          waiting.values().stream().anyMatch(hasCapacity) ? findNextUpload().orElse(null) : null;
+      // No upload overtakes the next one, so a receiver with several in flight loses its turn too.
+      if (next == null || !hasCapacity.test(next)) {
         break;
       }
       startUpload(next, nowNanos);
@@ -192,14 +198,14 @@ final class UploadQueue {
     }
   }
 
-  private boolean hasCapacity(long nowNanos) {
-    long uploadCount =
+  private Predicate<Upload> matchCapacity(long nowNanos) {
+    Set<Peer> receivers =
         running.values().stream()
             .filter(it -> nowNanos - it.heardNanos < policy.idleTimeoutNanos())
             .filter(it -> nowNanos - it.startNanos < policy.maxTurnNanos())
-            .count();
-    return uploadCount < policy.maxUploadCount()
-        && running.size() / OVERCOMMIT_FACTOR < policy.maxUploadCount();
+            .map(it -> it.id.receiver())
+            .collect(Collectors.toSet());
+    return it -> receivers.size() < policy.maxUploadCount() || receivers.contains(it.id.receiver());
   }
 
   private Optional<Upload> findNextUpload() {
