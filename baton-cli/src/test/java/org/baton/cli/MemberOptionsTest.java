@@ -3,6 +3,7 @@ package org.baton.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.Collections;
 import org.baton.api.Application;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
@@ -40,21 +41,46 @@ class MemberOptionsTest {
     }
   }
 
-  @Test
-  void outOfMemoryErrorInTakeSnapshotDoesNotEndTheProcess(@TempDir Path directory)
-      throws Exception {
+  private static CommandResult runJava(String... arguments) throws Exception {
     String home = System.getProperty("baton.home");
     var builder =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "@" + home + "/bin/jvm.options",
-            "@" + home + "/bin/member.options",
-            OversizedFirstSnapshot.class.getName(),
-            directory.toString());
+            "@" + home + "/bin/member.options");
+    Collections.addAll(builder.command(), arguments);
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return CommandProcess.runToExit(builder).assertExitCode(0);
+  }
 
-    CommandResult result = CommandProcess.runToExit(builder);
+  @Test
+  void outOfMemoryErrorInTakeSnapshotDoesNotEndTheProcess(@TempDir Path directory)
+      throws Exception {
+    CommandResult result = runJava(OversizedFirstSnapshot.class.getName(), directory.toString());
 
-    assertThat(result.assertExitCode(0).errors()).contains("OutOfMemoryError");
+    assertThat(result.errors()).contains("OutOfMemoryError");
+  }
+
+  /** With {@code -Xcomp}, this command compiles as much code as a delegate, and has no timeout. */
+  @Test
+  void compiledCodeOfADelegatesSizeCausesNoFullCollection(@TempDir Path directory)
+      throws Exception {
+    CommandResult result =
+        runJava(
+            "-XX:TieredStopAtLevel=1",
+            "-Xcomp",
+            "-Xlog:gc",
+            "-XX:+PrintCodeCache",
+            BatonCommand.class.getName(),
+            "credentials",
+            "create",
+            directory.resolve("credentials").toString(),
+            "--group=orders");
+
+    assertThat(result.output())
+        .contains("Using Serial")
+        .doesNotContain("Pause Full")
+        .as("at least 8,000 KiB of code, which exceeds the default threshold")
+        .containsPattern("max_used=([89]|\\d{2,})\\d{3}Kb");
   }
 }
