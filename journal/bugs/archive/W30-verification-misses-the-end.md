@@ -16,4 +16,13 @@ Its reader drops each aligned 2 MiB before it first reads from them.
 **Cost.** The device reads more, because a step drops what the previous one read ahead. For a cached file of 40 MiB with records of 64 KiB on ext4, `read_bytes` was 99% of its size before, and 181% afterwards, in three passes each.
 That file did not show the tester's 4 to 46%. Dropping the whole file once would avoid the cost, but not cover a segment that grows during its pass.
 
-**Left.** The last history file of a retired archive has no successor, so a truncation of it is still not found. A page that the kernel has yet to write stays in the cache.
+**The last file of a retired archive** has no successor, so the first fix missed its truncation. `Archive.retire` now stores the position of its last sync marker in the name of an empty `.end` file.
+The verification and the reader both require that position, and the retention deletes the file with the archive's last one. A file that ends with `END` before its successor or that position is damaged too, which shows a deleted file.
+`FileVerifierTest` runs its sweep over the last file, and has `truncatedLastHistoryFileIsDamaged` and `predecessorOfADeletedHistoryFileIsDamaged`. The cost is one inode for each retired archive, and a read of its last segment's tail.
+
+| Rejected option | Reason |
+| --- | --- |
+| The size in the history file's name | 0.4.0 would not read that file, and a size does not show a zeroed tail |
+| An empty successor segment | It needs space on a full disk, and readers would take its start for the next retained index |
+
+**Left.** An archive that 0.4.0 has retired has no such file, nor has one whose disk had no inode for it. A page that the kernel has yet to write stays in the cache.

@@ -15,6 +15,9 @@ import java.util.concurrent.ConcurrentSkipListSet;
 public final class FileIndex {
   public static final String HISTORY_SUFFIX = ".history";
 
+  /** An empty file whose name has the end of a retired archive. It counts as history. */
+  public static final String END_SUFFIX = ".end";
+
   private final NavigableSet<String> historyNames = new ConcurrentSkipListSet<>();
   private final NavigableSet<String> otherNames = new ConcurrentSkipListSet<>();
   private final List<String> changedHistoryNames = new ArrayList<>();
@@ -29,8 +32,8 @@ public final class FileIndex {
    */
   static FileIndex read(Disk disk, List<String> firstListing) throws IOException {
     List<String> names = new ArrayList<>(firstListing);
-    names.removeIf(name -> name.endsWith(HISTORY_SUFFIX));
-    disk.listFiles().stream().filter(name -> name.endsWith(HISTORY_SUFFIX)).forEach(names::add);
+    names.removeIf(FileIndex::isHistoryName);
+    disk.listFiles().stream().filter(FileIndex::isHistoryName).forEach(names::add);
     return new FileIndex(names);
   }
 
@@ -79,12 +82,16 @@ public final class FileIndex {
   }
 
   private void recordChange(String name, boolean isChanged) {
-    if (isChanged && name.endsWith(HISTORY_SUFFIX)) {
+    if (isChanged && isHistoryName(name)) {
       changedHistoryNames.add(name);
     }
   }
 
+  private static boolean isHistoryName(String name) {
+    return name.endsWith(HISTORY_SUFFIX) || name.endsWith(END_SUFFIX);
+  }
+
   private NavigableSet<String> selectSet(String name) {
-    return name.endsWith(HISTORY_SUFFIX) ? historyNames : otherNames;
+    return isHistoryName(name) ? historyNames : otherNames;
   }
 }

@@ -13,9 +13,9 @@ import org.baton.core.storage.segment.CorruptFileException;
 import org.baton.core.storage.segment.FileVerifier;
 import org.baton.core.storage.segment.HistoryFile;
 import org.baton.core.storage.segment.RecordFiles;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class FileVerifierTest {
@@ -24,19 +24,16 @@ final class FileVerifierTest {
 
   /** The reader that a restart uses decides whether an edit has lost an entry. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void finishedFileIsDamagedExactlyIfItLacksAnEntry(boolean isHistory) throws IOException {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void finishedFileIsDamagedExactlyIfItLacksAnEntry(boolean isHistory, boolean isLast)
+      throws IOException {
     var original = new ArchiveFixture(new SimulatedDisk());
     original.writeArchive(LAST_SLOT);
     if (isHistory) {
       original.archive.retire(0);
     }
-    String name =
-        original.disk.listFiles().stream()
-            .filter(it -> !it.endsWith(".snapshot"))
-            .sorted()
-            .findFirst()
-            .orElseThrow();
+    List<String> names = listEntryFiles(original);
+    String name = isLast ? names.getLast() : names.getFirst();
     byte[] content = original.disk.getContent(name);
     int harmlessCount = 0;
     for (int offset = 0; offset < content.length; offset++) {
@@ -56,19 +53,12 @@ final class FileVerifierTest {
     assertThat(harmlessCount).isBetween(1, content.length);
   }
 
-  @KnownIssue(
-      value = "W30: no successor shows where the last history file of a retired archive ends",
-      failure = ".*truncated file passes the verification.* to be false but was true")
   @Test
   void truncatedLastHistoryFileIsDamaged() throws IOException {
     var fixture = new ArchiveFixture(new SimulatedDisk());
     fixture.writeArchive(LAST_SLOT);
     fixture.archive.retire(0);
-    String name =
-        fixture.disk.listFiles().stream()
-            .filter(it -> it.endsWith(HistoryFile.SUFFIX))
-            .max(String::compareTo)
-            .orElseThrow();
+    String name = listEntryFiles(fixture).getLast();
     assertThat(countEntries(fixture)).isEqualTo(LAST_SLOT);
 
     fixture.disk.truncateFile(name, fixture.disk.getSize(name) / 2);
@@ -77,6 +67,39 @@ final class FileVerifierTest {
     assertThat(isIntact(fixture.disk, name, 300))
         .as("truncated file passes the verification")
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void predecessorOfADeletedHistoryFileIsDamaged(boolean isLast) throws IOException {
+    var fixture = new ArchiveFixture(new SimulatedDisk());
+    fixture.writeArchive(LAST_SLOT);
+    fixture.archive.retire(0);
+    List<String> names = listEntryFiles(fixture);
+    int deletedIndex = isLast ? names.size() - 1 : 1;
+
+    fixture.disk.removeFile(names.get(deletedIndex));
+
+    assertThat(isIntact(fixture.disk, names.get(deletedIndex - 1), 300)).isFalse();
+  }
+
+  @Test
+  void archiveIsRetiredWithoutAFreeInode() throws IOException {
+    var fixture = new ArchiveFixture(new SimulatedDisk());
+    fixture.writeArchive(LAST_SLOT);
+    fixture.disk.setMaxFileCount(1);
+
+    fixture.archive.retire(0);
+
+    assertThat(fixture.disk.listFiles()).allMatch(it -> it.endsWith(HistoryFile.SUFFIX));
+    assertThat(countEntries(fixture)).isEqualTo(LAST_SLOT);
+  }
+
+  private static List<String> listEntryFiles(ArchiveFixture fixture) {
+    return fixture.disk.listFiles().stream()
+        .filter(it -> it.endsWith(".segment") || it.endsWith(HistoryFile.SUFFIX))
+        .sorted()
+        .toList();
   }
 
   @Test

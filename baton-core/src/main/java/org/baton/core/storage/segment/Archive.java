@@ -18,6 +18,8 @@ import org.baton.core.platform.Disk;
 import org.baton.core.platform.FileIndex;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.storage.segment.RecordHeader.RecordKind;
+import org.baton.core.text.PlainTextLogger;
+import org.slf4j.Logger;
 
 /**
  * One gapless run of slots on a disk, with snapshots. Its files are {@code
@@ -29,6 +31,7 @@ import org.baton.core.storage.segment.RecordHeader.RecordKind;
  * result of {@link #includeHistory} lists and reads.
  */
 public final class Archive {
+  private static final Logger LOG = PlainTextLogger.getLogger(Archive.class);
   private static final long SEGMENT_BYTES = 64 << 20;
 
   /** The older snapshot stands in if the newest turns out corrupt. */
@@ -41,11 +44,13 @@ public final class Archive {
 
   static final String SEGMENT = "segment";
   private static final String SNAPSHOT = "snapshot";
+  private static final String END = FileIndex.END_SUFFIX.substring(1);
   private static final String NAME_PATTERN = "[a-z0-9_]+";
   static final String PREFIX_PATTERN = "(" + NAME_PATTERN + ")-(\\d{18})-(\\d{18})\\.";
   private static final Pattern NAME = Pattern.compile(NAME_PATTERN);
   private static final Pattern FILE_NAME =
       Pattern.compile(PREFIX_PATTERN + "(segment|snapshot)(\\.tmp)?");
+  private static final Pattern END_NAME = Pattern.compile(PREFIX_PATTERN + END);
 
   private final Disk disk;
   private final String name;
@@ -199,10 +204,50 @@ public final class Archive {
   /** Leaves only history, so that a restart no longer finds this archive. */
   public void retire(long epochSeconds) throws IOException {
     deleteSnapshots();
-    for (ArchivePosition segment : listSegments()) {
+    List<ArchivePosition> segments = listSegments();
+    if (!segments.isEmpty()) {
+      recordRetiredEnd(segments.getLast());
+    }
+    for (ArchivePosition segment : segments) {
       retireSegment(segment, epochSeconds);
     }
     delete();
+  }
+
+  /** A failure does not stop the retirement, which may be the only way to free space. */
+  private void recordRetiredEnd(ArchivePosition lastSegment) {
+    try (RecordReader segment = openSegment(lastSegment)) {
+      ArchivePosition end =
+          segment.findLastSyncProof().map(RecordHeader::position).orElse(lastSegment);
+      if (findRetiredEnd(lastSegment).isEmpty()) {
+        disk.createFile(formatFileName(name, end, END)).close();
+      }
+    } catch (IOException e) {
+      LOG.warn("data directory {}: cannot record the end of {}: {}", disk, name, e.toString());
+    }
+  }
+
+  /**
+   * Returns the last position that this archive had synced when it was retired, unless that is
+   * before {@code minPosition}. Without it, a truncated last file looks like one that ended there.
+   */
+  public Optional<ArchivePosition> findRetiredEnd(ArchivePosition minPosition) throws IOException {
+    return matchEndFiles(minPosition).findFirst().map(Archive::parsePosition);
+  }
+
+  /** Follows the deletion of the last history file. Does not sync. */
+  public void deleteRetiredEnd() throws IOException {
+    for (Matcher file : matchEndFiles(ArchivePosition.ORIGIN).toList()) {
+      disk.deleteFile(file.group());
+    }
+  }
+
+  private Stream<Matcher> matchEndFiles(ArchivePosition minPosition) throws IOException {
+    return FileIndex.selectPrefix(disk.getIndex().getHistoryNames(), name + "-")
+        .tailSet(formatFileName(name, minPosition, ""), true)
+        .stream()
+        .map(END_NAME::matcher)
+        .filter(Matcher::matches);
   }
 
   /** One file at a time, or a power loss could leave a gap between the remaining segments. */

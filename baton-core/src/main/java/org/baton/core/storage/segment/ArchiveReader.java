@@ -25,6 +25,9 @@ public final class ArchiveReader implements Closeable {
   /** The start of the segment that followed the current one before that was read. */
   private Optional<ArchivePosition> nextSegment;
 
+  /** Like {@link #nextSegment}, for the last segment of a retired archive. */
+  private Optional<ArchivePosition> retiredEnd;
+
   private RecordReader segment;
   private ArchivePosition position;
   private ArchivePosition syncedPosition;
@@ -61,7 +64,12 @@ public final class ArchiveReader implements Closeable {
     position = start;
     syncedPosition = position;
     nextSegment = archive.findSegmentFrom(position.slotIndex() + 1);
+    retiredEnd = findRetiredEnd();
     segment = archive.openSegment(position);
+  }
+
+  private Optional<ArchivePosition> findRetiredEnd() throws IOException {
+    return nextSegment.isPresent() ? Optional.empty() : archive.findRetiredEnd(position);
   }
 
   /**
@@ -124,6 +132,7 @@ public final class ArchiveReader implements Closeable {
     }
     if (isAtNextSegment()) {
       nextSegment = archive.findSegmentFrom(position.slotIndex() + 1);
+      retiredEnd = findRetiredEnd();
       RecordReader next = openNextSegment();
       try (RecordReader _ = segment) {
         segment = next;
@@ -132,7 +141,9 @@ public final class ArchiveReader implements Closeable {
       }
     } else if (segmentEnded) {
       throw createMissingSegmentError();
-    } else if (nextSegment.isPresent() || segment.hasLaterSyncProof()) {
+    } else if (nextSegment.isPresent()
+        || segment.hasLaterSyncProof()
+        || retiredEnd.filter(it -> it.isAfter(position)).isPresent()) {
       throw segment.createInvalidRecordError();
     } else {
       finished = true;

@@ -26,7 +26,8 @@ public final class FileVerifier {
 
   /**
    * Verifies about {@code maxBytes} after {@code previous}. The last segment of an archive may be
-   * growing, or end with an incomplete write. Any other must reach the start of its successor.
+   * growing, or end with an incomplete write. Any other must reach the start of its successor, and
+   * the last one of a retired archive its recorded end.
    *
    * @throws CorruptFileException if a record that was synced is damaged or missing
    */
@@ -36,12 +37,17 @@ public final class FileVerifier {
     String originalName = name;
     ArchivePosition position = previous.position();
     Optional<ArchivePosition> successor = Optional.empty();
+    ArchivePosition minEnd = ArchivePosition.ORIGIN;
     if (segment != null) {
       originalName = segment.archive().getSegmentName(segment.start());
       position = position.isAfter(segment.start()) ? position : segment.start();
       // A segment is synced before its successor exists, so this lookup precedes the reads.
       successor =
           segment.archive().includeHistory().findSegmentFrom(segment.start().slotIndex() + 1);
+      minEnd =
+          successor.isPresent()
+              ? successor.get()
+              : segment.archive().findRetiredEnd(segment.start()).orElse(minEnd);
     }
     try (RecordReader reader = RecordReader.openUncached(disk, name, originalName)) {
       reader.skipTo(previous.offset());
@@ -51,6 +57,10 @@ public final class FileVerifier {
           throw reader.createInvalidRecordError();
         }
         if (next == null || next.kind() == RecordKind.END) {
+          if (minEnd.isAfter(position)) {
+            throw reader.createError(
+                "the entries after %s are missing, up to %s".formatted(position, minEnd));
+          }
           return new Progress(reader.getOffset(), position, true);
         }
         position = next.kind() == RecordKind.DATA ? next.position() : position;

@@ -189,11 +189,15 @@ final class RecordReader implements Closeable {
 
   /** Returns the position of the last record that {@link #hasLaterSyncProof} would find. */
   Optional<ArchivePosition> findLaterSyncProof() throws IOException {
-    Optional<RecordHeader> proof =
-        findLastHeader(kind -> kind == RecordKind.SYNCED || kind == RecordKind.END);
+    Optional<RecordHeader> proof = findLastSyncProof();
     return proof.isPresent() && readRecordAt(offset) == null
         ? proof.map(RecordHeader::position)
         : Optional.empty();
+  }
+
+  /** Returns the last of the unread records that are written only after a sync. */
+  Optional<RecordHeader> findLastSyncProof() throws IOException {
+    return findLastHeader(kind -> kind == RecordKind.SYNCED || kind == RecordKind.END);
   }
 
   /** Searches the unread bytes from their end, so a corrupt record hides no later header. */
