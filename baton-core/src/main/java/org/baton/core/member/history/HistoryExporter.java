@@ -65,14 +65,18 @@ final class HistoryExporter implements HistoryStore {
   @Override
   public boolean exportEntries(HistoryRequest.Entries request, DataOutputStream output)
       throws IOException {
+    List<IOException> failures = new ArrayList<>();
     Archive previous = findPreviousArchive(request).orElse(null);
-    if (previous != null && tryExport(previous, request, output)) {
+    if (previous != null && tryExport(previous, request, output, failures)) {
       return true;
     }
     for (Archive archive : new ArchiveCatalog(disk).iterateNewestFirst(request.generation())) {
-      if (tryExport(archive, request, output)) {
+      if (tryExport(archive, request, output, failures)) {
         return true;
       }
+    }
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
     }
     return false;
   }
@@ -86,15 +90,24 @@ final class HistoryExporter implements HistoryStore {
         .findFirst();
   }
 
+  /** Adds a failed read to {@code failures}, because another archive may have the same entries. */
   private boolean tryExport(
-      Archive archive, HistoryRequest.Entries request, DataOutputStream output) throws IOException {
-    ArchivePosition start = archive.findSegmentFrom(0).orElse(null);
-    if (start == null
-        || !(request.start().skips(start)
-            || (request.start().isOrigin() && hasFirstCallback(archive)))) {
-      return false;
+      Archive archive,
+      HistoryRequest.Entries request,
+      DataOutputStream output,
+      List<IOException> failures)
+      throws IOException {
+    List<ArchiveReader.Entry> entries = List.of();
+    try {
+      ArchivePosition start = archive.findSegmentFrom(0).orElse(null);
+      if (start != null
+          && (request.start().skips(start)
+              || (request.start().isOrigin() && hasFirstCallback(archive)))) {
+        entries = readEntries(archive, request);
+      }
+    } catch (IOException e) {
+      failures.add(e);
     }
-    List<ArchiveReader.Entry> entries = readEntries(archive, request);
     if (!entries.isEmpty()) {
       EntryBatch.writeReply(entries, request.start(), output);
     }

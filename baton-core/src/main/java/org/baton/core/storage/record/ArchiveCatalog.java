@@ -20,7 +20,6 @@ import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Generation;
 import org.baton.core.storage.segment.Archive;
 import org.baton.core.storage.segment.ArchiveReader;
-import org.baton.core.storage.segment.CorruptFileException;
 import org.baton.core.storage.segment.RecordFiles;
 import org.baton.core.system.LocalMember;
 
@@ -101,7 +100,7 @@ public record ArchiveCatalog(Disk disk) {
           if (entry != null && entry.position().equals(position)) {
             return Optional.of(archive);
           }
-        } catch (CorruptFileException _) {
+        } catch (IOException _) {
           // Another archive may have an intact copy.
         }
       }
