@@ -8,6 +8,6 @@
 
 **Fix.** Each member verifies the signatures of the target's jars when it authorizes a rollback. The rollback aborts, and its reason names `baton sign-jars`.
 
-An automatic rollback has no phase in which members could refuse, and a faulty module must not stay. It still uses the loaded code, and `sign-jars` then admits joiners again.
+An automatic rollback has no phase in which members could refuse: see [H107](H107-automatic-rollback-to-revoked-jar.md).
 
 **Test.** `JarSwapTest.rollbackActivatesAJarOfAReplacedAuthorityOnlyOnceItIsSignedAgain`. The test of the joiner had used this very rollback to reach its state. It now rolls back before the removal.

@@ -12,6 +12,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
@@ -261,6 +262,51 @@ final class RestartJarTest {
           long acceptedSequence = sender.getAcceptedSequence();
           awaitCondition(cluster, () -> sender.getAcceptedSequence() > acceptedSequence, TIMEOUT);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void automaticRollbackStartsAJarOnlyIfItsSignatureIsStillTrusted(boolean isRevoked) {
+    runScript(
+        3,
+        cluster -> {
+          var instanceCount = new AtomicInteger();
+          ModuleFactory counted = new CountingFactory(new FailingOrder(() -> false), instanceCount);
+          Artifact fallbackJar = cluster.getCatalog().createJar(List.of(counted));
+          ModuleSpec fallback = fallbackJar.selectModule(ModuleKind.TOTAL_ORDER, "failing");
+          assertCompleted(Scripts.swap(cluster, fallback, fallbackJar));
+          var isBroken = new AtomicBoolean();
+          Artifact jar = cluster.getCatalog().createJar(List.of(new FailingOrder(isBroken::get)));
+          assertCompleted(
+              Scripts.swap(cluster, jar.selectModule(ModuleKind.TOTAL_ORDER, "failing"), jar));
+          cluster.runFor(Duration.ofSeconds(2));
+          if (isRevoked) {
+            cluster.getCatalog().revokeSignatures(fallbackJar);
+          }
+          instanceCount.set(0);
+
+          isBroken.set(true);
+          cluster.runFor(Duration.ofSeconds(10));
+
+          assertThat(Scripts.getLeader(cluster).getStatus().modules())
+              .contains(isRevoked ? ModuleSpec.of(ModuleKind.TOTAL_ORDER, "sequencer") : fallback);
+          assertThat(instanceCount).hasValue(isRevoked ? 0 : 3);
+          awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
+        });
+  }
+
+  private record CountingFactory(ModuleFactory delegate, AtomicInteger instanceCount)
+      implements ModuleFactory {
+    @Override
+    public ModuleDescription describe() {
+      return delegate.describe();
+    }
+
+    @Override
+    public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
+      instanceCount.incrementAndGet();
+      return delegate.create(context, roster, parameters);
+    }
   }
 
   /** Only the first directory has the last entries, so the restart needs a copy in the second. */

@@ -79,6 +79,9 @@ public final class TakeoverWarmUp {
     public void load(ModuleSpec spec, Listener<ModuleLibrary.Results> listener) {}
 
     @Override
+    public void reload(ModuleSpec spec, Listener<ModuleLibrary.Results> listener) {}
+
+    @Override
     public void authorize(SwapProposal proposal, Listener<ModuleLibrary.Results> listener) {}
   }
 }

@@ -17,6 +17,9 @@ public interface ModuleLibrary {
   /** Replies exactly once, unless the module stops being retained first. */
   void load(ModuleSpec spec, Listener<Results> listener);
 
+  /** Like {@link #load}, but first verifies the signatures of the jars whose code is cached. */
+  void reload(ModuleSpec spec, Listener<Results> listener);
+
   /** Verifies the operator's authorization of a swap. Replies exactly once. */
   void authorize(SwapProposal proposal, Listener<Results> listener);
 

@@ -30,6 +30,7 @@ public final class ModuleCatalog implements ModuleLoader {
   private final Map<String, List<ModuleFactory>> factoriesByHash = new HashMap<>();
   private final SeededRandom random;
   private final Set<String> unloadableHashes = new HashSet<>();
+  private final Set<String> revokedHashes = new HashSet<>();
   private final Set<String> expiredRequestIds = new HashSet<>();
 
   public ModuleCatalog(SeededRandom random) {
@@ -70,6 +71,11 @@ public final class ModuleCatalog implements ModuleLoader {
     }
   }
 
+  /** From now on, members trust no authority that has signed {@code jar}. */
+  public void revokeSignatures(Artifact jar) {
+    revokedHashes.add(jar.getHash());
+  }
+
   /** From now on, members find the signature of {@code request} expired. */
   public void expireSignature(SwapRequest request) {
     expiredRequestIds.add(request.id());
@@ -94,7 +100,11 @@ public final class ModuleCatalog implements ModuleLoader {
   }
 
   @Override
-  public void verifyJar(String hash, List<SwapRequest> requests) {}
+  public void verifyJar(String hash, List<SwapRequest> requests) throws Refused {
+    if (revokedHashes.contains(hash)) {
+      throw new Refused("the jar is not signed by an operator");
+    }
+  }
 
   @Override
   public Optional<Grant> authorize(SwapRequest request) throws Refused {

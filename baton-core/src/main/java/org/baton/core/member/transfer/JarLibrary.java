@@ -135,6 +135,23 @@ public final class JarLibrary implements ProtocolModule {
     spec.listParts().forEach(part -> loadPart(part, load));
   }
 
+  private void reloadModule(ModuleSpec spec, Results results) {
+    Map<String, List<SwapRequest>> jarRequests = collectJarRequests(List.of(spec));
+    runInBackground(
+        () -> {
+          verifyJars(jarRequests);
+          return spec;
+        },
+        _ -> loadModule(spec, results),
+        _ -> {
+          // Each later load verifies its jar, and reports the failure.
+          for (ModuleSpec part : spec.listParts()) {
+            codes.computeIfPresent(CodeKey.of(part), (_, code) -> code.part == null ? code : null);
+          }
+          loadModule(spec, results);
+        });
+  }
+
   private void loadPart(ModuleSpec spec, CompositionLoad load) {
     Code code = codes.computeIfAbsent(CodeKey.of(spec), _ -> new Code(spec));
     if (code.part != null) {
@@ -153,14 +170,16 @@ public final class JarLibrary implements ProtocolModule {
   }
 
   private void authorizeSwap(SwapProposal proposal, Results results) {
-    Map<String, List<SwapRequest>> jarRequests = collectRollbackJarRequests(proposal);
+    // A rollback's request names no jar, and their authority may have been removed since.
+    Map<String, List<SwapRequest>> jarRequests =
+        collectJarRequests(
+            deployment != null && proposal.mode() == SwapRequest.Mode.ROLLBACK
+                ? deployment.rollbackModules()
+                : List.of());
     runInBackground(
         () -> {
-          ModuleLoader loader = platform.getModuleLoader();
-          for (Map.Entry<String, List<SwapRequest>> jar : jarRequests.entrySet()) {
-            loader.verifyJar(jar.getKey(), jar.getValue());
-          }
-          return loader.authorize(proposal.toRequest());
+          verifyJars(jarRequests);
+          return platform.getModuleLoader().authorize(proposal.toRequest());
         },
         _ -> results.onAuthorized(proposal.id()),
         failure ->
@@ -168,20 +187,23 @@ public final class JarLibrary implements ProtocolModule {
                 proposal.id(), describeFailure(failure), failure instanceof ModuleLoader.Expired));
   }
 
-  /**
-   * Returns the signatures of the jars that a rollback would activate, by hash. Its own request
-   * names no jar, and the authority may have been removed since their code was cached.
-   */
-  private Map<String, List<SwapRequest>> collectRollbackJarRequests(SwapProposal proposal) {
+  /** Returns the signatures of the jars of {@code modules}, by hash. */
+  private Map<String, List<SwapRequest>> collectJarRequests(List<ModuleSpec> modules) {
     Map<String, List<SwapRequest>> requestsByHash = new TreeMap<>();
-    if (deployment != null && proposal.mode() == SwapRequest.Mode.ROLLBACK) {
-      for (ModuleSpec spec : deployment.rollbackModules()) {
-        for (String hash : spec.listArtifactHashes()) {
-          requestsByHash.put(hash, deployment.listJarRequests(hash));
-        }
+    for (ModuleSpec spec : modules) {
+      for (String hash : spec.listArtifactHashes()) {
+        requestsByHash.put(hash, deployment == null ? List.of() : deployment.listJarRequests(hash));
       }
     }
     return requestsByHash;
+  }
+
+  /** Blocks. */
+  private void verifyJars(Map<String, List<SwapRequest>> requestsByHash)
+      throws ModuleLoader.Refused {
+    for (Map.Entry<String, List<SwapRequest>> jar : requestsByHash.entrySet()) {
+      platform.getModuleLoader().verifyJar(jar.getKey(), jar.getValue());
+    }
   }
 
   /** Tells whether the group retains the jar with this hash. */
@@ -390,6 +412,11 @@ public final class JarLibrary implements ProtocolModule {
     @Override
     public void load(ModuleSpec spec, Listener<Results> listener) {
       executor.execute(() -> loadModule(spec, context.getReplier(SERVICE, listener)));
+    }
+
+    @Override
+    public void reload(ModuleSpec spec, Listener<Results> listener) {
+      executor.execute(() -> reloadModule(spec, context.getReplier(SERVICE, listener)));
     }
 
     @Override

@@ -62,6 +62,13 @@ public final class LoadedModules implements ModuleLibrary.Results {
     return factories.get(spec);
   }
 
+  /** Withholds the cached factory of {@code spec} until its jars are verified again. */
+  void reloadModule(ModuleSpec spec) {
+    if (!spec.listArtifactHashes().isEmpty() && factories.remove(spec) != null) {
+      library.reload(spec, listener);
+    }
+  }
+
   /** Returns why loading has just failed, once. A later {@link #findFactory} tries again. */
   public @Nullable String takeFailure(ModuleSpec spec) {
     return failures.remove(spec);

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
 import org.baton.core.node.compare.ModuleComparer;
 import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
@@ -122,12 +123,26 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
 
   @Override
   public void onState(GroupState state, Roster newRoster) {
+    if (deployment != null) {
+      reloadFallbacks(deployment, state.deployment());
+    }
     deployment = state.deployment();
     groupState = state;
     roster = newRoster;
     loaded.retainOnly(deployment.getRetainedModules());
     comparer.updateState(state, newRoster);
     reconcile();
+  }
+
+  /** No member has authorized an automatic rollback, whose jars may have lost their authority. */
+  private void reloadFallbacks(Deployment previous, Deployment next) {
+    List<ModuleSpec> authorized =
+        previous.pendingSwap().map(PendingSwap::modules).orElse(List.of());
+    for (ModuleSpec spec : next.getModules()) {
+      if (!previous.getModules().contains(spec) && !authorized.contains(spec)) {
+        loaded.reloadModule(spec);
+      }
+    }
   }
 
   @Override
