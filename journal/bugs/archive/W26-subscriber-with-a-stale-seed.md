@@ -10,3 +10,6 @@ Without sources, every seed must have failed. With sources, the seeds are still 
 **Cost.** A subscriber with a wrong credential or position keeps trying while one of its seeds is unreachable. Its status and its log name the refusal.
 
 **Test.** `SourceSearchTest`.
+
+**With a dead seed**, a later model saw `tail --from` exit with 3 instead of 2, and name only its last attempt. The exit code is right: the dead seed may be the position's own group, so the subscriber cannot call the start bad.
+The message was not. The status now keeps the last member's answer beside the last attempt's failure. `SubscriberStartTest.statusNamesTheRefusalAlthoughASeedIsDown` fails without that.

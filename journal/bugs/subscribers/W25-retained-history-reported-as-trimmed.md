@@ -13,12 +13,30 @@
 - **Tests.** `SubscriberStartTest`: `reportsAnAbsentHolderAfterAForcedRestartAndReadsFromItOnceItRuns`, `readsTheFirstGenerationAfter32Restarts` and the two tests of level 2.
   `LineageTest.listsOver32GenerationsAndTheirHoldersFromLevel3`. Only real processes cover cause 2.
 - **Cost.** A view record grows with each restart, up to 1,024 generations. `oldest` fails where it used to skip, also if the absent holder is gone for good or has nothing left.
-- **Not fixed.**
-  - A restart at level 2 records no holders, so their history is reported as unavailable although one may run.
-  - A position in a generation that the lineage no longer lists still gets `HISTORY_TRIMMED` with index 0.
-  - Within one generation, history that only a crashed archive has, because no successor has copied it yet, counts as trimmed. `SubscriberStartTest.doesNotSkipHistoryThatOnlyACrashedArchiveHolds` shows it, as an expected failure.
-  - `HISTORY_ABANDONED` has index 0 if the lineage never listed the position's generation. The group knows no shared index then.
 - **Rerun** on real processes: the four scripts (a force, 32 rejoins, 32 restarts, and 40 gateway restarts) and their controls held once each.
-  The absent holder has run only in the simulator.
 
 `ForeignHistoryTest.abandonedGenerationThatPrecedesTheLineageIsNotRead` restarts 33 times to leave the lineage. At level 3 the group now still knows that generation, and rightly refuses its directory, so the test runs at level 2, with the same assertions.
+
+## The cases that the first fix left
+
+A model reproduced each in the simulator. The first fix suspected an absent holder only where the served history began at a restart.
+
+| Case | Fix | Test |
+| --- | --- | --- |
+| Within a generation, only a crashed archive has the history, or one whose disk fails | An absent holder matters at every index, unless a member's `TrimMark` shows that its retention has deleted the preceding message | `SubscriberStartTest.doesNotSkipHistoryThatOnlyACrashedArchiveHolds`, at levels 2 and 3, and `doesNotSkipHistoryThatOnlyAnUnreadableDiskHolds`. `startsAfterWhatTheRetentionHasDeletedAlthoughAnArchiveIsDown` guards the other side |
+| A holder runs, but is not listed: after a force at level 2, or at a new address | Before it reports `HISTORY_UNAVAILABLE`, the subscriber asks every member | `reportsThatAForcedRestartAtLevel2HasNotRecordedTheHoldersAndFindsOneThatRuns`, `readsFromAHolderThatReturnsAtAnotherAddress` |
+| A restart at level 3 hid that an earlier force had recorded no holders, and that the table of 32 was full | `Lineage.omitsHolders`. A full table counts at every level | `LineageTest.restartAtLevel3DoesNotHideThatAnEarlierForceRecordedNoHolders` |
+| A position in an unlisted generation got `HISTORY_TRIMMED` with index 0 | It takes the path of any other gap, and gets `HISTORY_UNAVAILABLE` with the next served index. Such a generation stays unreadable, because its end is unknown | `reportsAGenerationThatLevel2NoLongerLists` |
+| `HISTORY_ABANDONED` had index 0 for a whole abandoned generation | From level 3, the lineage keeps the last 32 generations that a force has dropped, with their ancestors. It relies on the cut of [W42](../restart/W42-force-restores-beyond-the-end.md) | `AbandonedGenerationTest.subscriberOfAnAbandonedGenerationGetsTheSharedIndex` |
+
+On real processes, with both archives of five members killed, `oldest` started at 2,315 before. It now fails with their addresses, and starts at 1 once one directory runs at a new address.
+
+**Cost.** One rename and one more sync of the directory for each deleted history file, and one inode. `oldest` fails, with the index to start at, if a former archive is absent and no running member has deleted
+the preceding message itself. That includes directories that only 0.4.0 has trimmed, files that an operator has moved away, and successors with larger disks, each until the next deletion.
+
+**Left, as H105.** If no directory of a force knew the abandoned generation, the index stays 0. The group cannot derive it: in the test, the two histories differ from index 127 on, while the force has recovered 139.
+Only the subscriber could know, from a position that names its generation's parent and start. That changes the format of stored positions.
+
+**Left by design.** History that a running archive's retention has deleted counts as trimmed, although a stopped member may have it. The error's message, or a warning at the start of `oldest`, names that member.
+
+The simulator's check of a subscriber's failure accepted `HISTORY_UNAVAILABLE` only after a restart. It now accepts it once any member has stopped.

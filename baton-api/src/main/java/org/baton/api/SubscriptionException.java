@@ -23,8 +23,8 @@ public final class SubscriptionException extends RuntimeException {
     /** A callback has thrown the cause of this exception, or an internal check has failed. */
     FAILED,
     /**
-     * The history from before a restart may be retained, but no member serves it, for example
-     * because its holder is down. The index is the next one that is served.
+     * What comes next may be retained, but no member serves it, for example because its holder is
+     * down. The index is the next one that is served.
      */
     @SinceLevel(3)
     HISTORY_UNAVAILABLE

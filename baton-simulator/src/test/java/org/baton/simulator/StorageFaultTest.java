@@ -183,7 +183,9 @@ final class StorageFaultTest {
           assertThat(listFiles(disk, ".snapshot")).isNotEmpty();
 
           cluster.runFor(Duration.ofSeconds(30));
-          assertThat(disk.listFiles()).containsExactly("marker.spare", "view");
+          assertThat(disk.listFiles())
+              .map(name -> name.replaceFirst("^trimmed-.*", "trimmed"))
+              .containsExactly("marker.spare", "trimmed", "view");
         });
   }
 

@@ -15,6 +15,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.baton.api.MessagePosition;
 import org.baton.api.Subscription;
 import org.baton.api.SubscriptionException;
 import org.baton.api.SubscriptionException.Reason;
@@ -24,7 +25,6 @@ import org.baton.core.state.Setting;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SubscriberStartTest {
   private static final Duration PERIOD = Duration.ofSeconds(3);
   private static final Release LEVEL_2 = new Release("old", 1, 2);
+  private static final ClusterSettings ONE_ARCHIVE =
+      ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(1, 1 << 20));
   private static final ClusterSettings TWO_ARCHIVES =
       ClusterSettings.of(5).withArchive(new ClusterSettings.Archive(2, 1 << 20));
 
@@ -75,52 +77,94 @@ class SubscriberStartTest {
         });
   }
 
-  @KnownIssue(
-      value = "W25: history of the current generation counts as trimmed while its holder is down",
-      failure = ".*first index while the holder is down.* to be less than or equal to: 1L")
-  @Test
-  void doesNotSkipHistoryThatOnlyACrashedArchiveHolds() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void doesNotSkipHistoryThatOnlyACrashedArchiveHolds(int level) {
     runScript(
-        ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(1, 1 << 20)),
+        ONE_ARCHIVE.withRelease(new Release("test", 1, level)),
         cluster -> {
-          cluster.runFor(PERIOD);
-          SimulatedMember holder = listArchiving(cluster).getFirst();
-          var drain = new Setting.HostDrain(holder.getSelf().host(), true);
-          assertThat(SettingScripts.requestSetting(cluster, holder, drain)).isEmpty();
-          awaitCondition(cluster, () -> !listArchiving(cluster).contains(holder), TIMEOUT);
-          cluster.getFaults().crash(holder, false);
-          cluster.runFor(PERIOD);
-          cluster.getWorkload().stop();
-          cluster.runFor(PERIOD);
+          SimulatedMember holder = crashOnlyHolder(cluster);
 
-          // The index is 0 if the subscriber fails or waits instead of starting.
-          Subscription subscription = subscribeFromOldest(cluster);
-          CompletableFuture<Long> firstIndex =
-              subscription
-                  .whenStarted()
-                  .thenApply(_ -> subscription.getStatus().consumedIndex() + 1)
-                  .exceptionally(_ -> 0L);
-          cluster.runUntil(firstIndex::isDone, TIMEOUT);
-          subscription.close();
+          for (var start : List.of(SubscriptionStart.oldest(), SubscriptionStart.atIndex(1))) {
+            SubscriptionException failure = awaitFailure(cluster, start);
+            assertThat(failure.getReason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+            assertThat(failure).hasMessageContaining(holder.getSelf().address());
+            assertThat(failure.getIndex()).isGreaterThan(1);
+          }
 
           SimulatedMember returned = cluster.getFaults().restart(holder);
           awaitCondition(cluster, returned::isActive, TIMEOUT);
           cluster.runFor(PERIOD);
           assertThat(readFromOldest(cluster)).as("first index once the holder runs").isEqualTo(1);
-          assertThat(firstIndex.getNow(0L))
-              .as("first index while the holder is down")
-              .isLessThanOrEqualTo(1);
         });
   }
 
   @Test
-  void reportsThatAForcedRestartAtLevel2HasNotRecordedTheHolders() {
+  void readsFromAHolderThatReturnsAtAnotherAddress() {
+    runScript(
+        ONE_ARCHIVE,
+        cluster -> {
+          SimulatedMember moved = cluster.getDirectories().moveMember(crashOnlyHolder(cluster));
+          awaitCondition(cluster, moved::isActive, TIMEOUT);
+          cluster.runFor(PERIOD);
+
+          assertThat(moved.isArchiveMember()).isFalse();
+          assertThat(readFromOldest(cluster)).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void doesNotSkipHistoryThatOnlyAnUnreadableDiskHolds() {
+    runScript(
+        ONE_ARCHIVE,
+        cluster -> {
+          SimulatedMember returned = cluster.getFaults().restart(crashOnlyHolder(cluster));
+          awaitCondition(cluster, returned::isActive, TIMEOUT);
+          cluster.getDirectories().getFiles(returned).setFailsReads(true);
+
+          for (var start : List.of(SubscriptionStart.oldest(), SubscriptionStart.atIndex(1))) {
+            assertThat(awaitFailure(cluster, start))
+                .hasMessageContainingAll("HISTORY_UNAVAILABLE", "cannot read its archive");
+          }
+
+          cluster.getDirectories().getFiles(returned).setFailsReads(false);
+        });
+  }
+
+  /** The restart shows that the evidence of the deletion is in the directory. */
+  @Test
+  void startsAfterWhatTheRetentionHasDeletedAlthoughAnArchiveIsDown() {
+    runScript(
+        ClusterSettings.of(4).withArchive(new ClusterSettings.Archive(3, 32 << 10, 256 << 10)),
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(20));
+          cluster.getWorkload().stop();
+          SimulatedMember crashed = listArchiving(cluster).getLast();
+          cluster.getFaults().crash(crashed, false);
+          cluster.runFor(PERIOD.multipliedBy(2));
+          ForeignHistoryTest.restartRunningMembers(cluster);
+          cluster.runFor(PERIOD);
+
+          assertThat(readFromOldest(cluster)).isGreaterThan(1);
+          assertThat(awaitFailure(cluster, SubscriptionStart.atIndex(1)))
+              .hasMessageContainingAll("HISTORY_TRIMMED", crashed.getSelf().address());
+        });
+  }
+
+  @Test
+  void reportsThatAForcedRestartAtLevel2HasNotRecordedTheHoldersAndFindsOneThatRuns() {
     runScript(
         TWO_ARCHIVES.withRelease(LEVEL_2),
         cluster -> {
-          forceRestartWithoutHolder(cluster);
+          SimulatedMember holder = forceRestartWithoutHolder(cluster);
 
           assertThat(awaitFailure(cluster).getReason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+
+          SimulatedMember returned = cluster.getFaults().restart(holder);
+          awaitCondition(cluster, returned::isActive, TIMEOUT);
+          cluster.runFor(PERIOD);
+          assertThat(returned.isArchiveMember()).isFalse();
+          assertThat(readFromOldest(cluster)).isEqualTo(1);
         });
   }
 
@@ -140,16 +184,20 @@ class SubscriberStartTest {
     runScript(
         RestartScripts.createSettings(3).withRelease(LEVEL_2),
         cluster -> {
+          MessagePosition position = awaitNextPosition(cluster);
           restart32Times(cluster);
 
           assertThat(awaitFailure(cluster).getReason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+          assertThat(awaitFailure(cluster, SubscriptionStart.after(position)))
+              .returns(Reason.HISTORY_UNAVAILABLE, SubscriptionException::getReason)
+              .returns(getLastIndex(cluster) + 1, SubscriptionException::getIndex);
         });
   }
 
   @Test
   void movesFromADrainedArchiveWithoutAViewChange() {
     runScript(
-        ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(1, 1 << 20)),
+        ONE_ARCHIVE,
         cluster -> {
           Subscription subscription = subscribeFromOldest(cluster);
           cluster.await(subscription.whenStarted());
@@ -173,6 +221,52 @@ class SubscriberStartTest {
 
           assertThat(readFromOldest(cluster)).isEqualTo(1);
         });
+  }
+
+  /** The dead seed may be the subscriber's own group, so it keeps trying. */
+  @Test
+  void statusNamesTheRefusalAlthoughASeedIsDown() {
+    runScript(
+        4,
+        cluster -> {
+          List<SimulatedMember> seeds = cluster.listActive();
+          cluster.getFaults().crash(seeds.getLast(), false);
+          Subscription subscription =
+              cluster
+                  .getReaders()
+                  .subscribe(seeds, SubscriptionStart.after(new MessagePosition(1234, 1, 1234, 1)));
+          cluster.runFor(PERIOD);
+
+          for (int count = 0; count < 100; count++) {
+            cluster.runFor(Duration.ofMillis(100));
+            assertThat(subscription.getStatus().problem()).contains("not from this group");
+          }
+          assertThat(subscription.whenTerminated()).isNotDone();
+          subscription.close();
+        });
+  }
+
+  /** Returns the former archive member, whose successor has copied nothing from it. */
+  private static SimulatedMember crashOnlyHolder(Cluster cluster) {
+    cluster.runFor(PERIOD);
+    SimulatedMember holder = listArchiving(cluster).getFirst();
+    var drain = new Setting.HostDrain(holder.getSelf().host(), true);
+    assertThat(SettingScripts.requestSetting(cluster, holder, drain)).isEmpty();
+    awaitCondition(cluster, () -> !listArchiving(cluster).contains(holder), TIMEOUT);
+    cluster.getFaults().crash(holder, false);
+    cluster.runFor(PERIOD);
+    cluster.getWorkload().stop();
+    cluster.runFor(PERIOD);
+    return holder;
+  }
+
+  /** Returns the position of the next message that the leader delivers. */
+  static MessagePosition awaitNextPosition(Cluster cluster) {
+    var position = new CompletableFuture<MessagePosition>();
+    Scripts.getLeader(cluster)
+        .getApplication()
+        .setMessageObserver(message -> position.complete(message.position()));
+    return cluster.await(position);
   }
 
   /** Returns the crashed member whose directory is the last with the history before the restart. */
@@ -228,7 +322,12 @@ class SubscriberStartTest {
   }
 
   private static SubscriptionException awaitFailure(Cluster cluster) {
-    CompletableFuture<Void> result = subscribeFromOldest(cluster).whenTerminated();
+    return awaitFailure(cluster, SubscriptionStart.oldest());
+  }
+
+  static SubscriptionException awaitFailure(Cluster cluster, SubscriptionStart start) {
+    CompletableFuture<Void> result =
+        cluster.getReaders().subscribe(cluster.listActive(), start).whenTerminated();
     awaitCondition(cluster, "the failure of the subscriber", result::isDone, TIMEOUT);
     return (SubscriptionException) result.exceptionNow();
   }

@@ -1,7 +1,5 @@
 package org.baton.subscriber;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,6 +14,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.baton.api.SubscriptionException;
 import org.baton.api.SubscriptionException.Reason;
+import org.baton.core.member.history.GapReport;
 import org.baton.subscriber.SubscriptionMessage.Sources;
 
 /**
@@ -32,9 +31,12 @@ final class SourceSearch {
   private final RandomGenerator random;
   private final Set<String> askedAddresses = new HashSet<>();
   private final Map<String, SubscriptionException> failures = new LinkedHashMap<>();
-  private final Map<String, String> unavailabilities = new LinkedHashMap<>();
+  private final List<GapReport> gapReports = new ArrayList<>();
   private final Set<String> referredAddresses = new LinkedHashSet<>();
   private Sources sources = new Sources(List.of(), List.of());
+
+  /** Further members whose answers are awaited, because the sources may omit a holder. */
+  private List<String> otherMembers = List.of();
 
   SourceSearch(List<String> seeds, RandomGenerator random) {
     this.seeds = seeds;
@@ -61,7 +63,10 @@ final class SourceSearch {
   void startRound() {
     askedAddresses.clear();
     failures.clear();
-    unavailabilities.clear();
+    if (gapReports.stream().allMatch(it -> it.memberAddresses().isEmpty())) {
+      excludeOtherMembers();
+    }
+    gapReports.clear();
   }
 
   /** The member at {@code address} is not asked again in this round. */
@@ -81,27 +86,57 @@ final class SourceSearch {
     }
   }
 
-  /** See {@link SubscriptionMessage.Failure#unavailability}. Follows {@link #recordFailure}. */
-  void recordUnavailability(String address, String detail) {
-    if (!detail.isEmpty()) {
-      unavailabilities.put(address, detail);
+  void recordGapReport(GapReport report) {
+    gapReports.add(report);
+    if (!otherMembers.isEmpty() && !report.memberAddresses().isEmpty()) {
+      includeAllMembers();
     }
   }
 
-  /** Returns {@code common}, unless the messages that it reports as trimmed may be retained. */
+  /** Extends the next rounds to the members that this one has named. Returns true for a new one. */
+  boolean includeAllMembers() {
+    Set<String> awaited = Set.copyOf(listAwaitedAddresses());
+    gapReports.stream()
+        .map(GapReport::memberAddresses)
+        .filter(it -> !it.isEmpty())
+        .forEach(it -> otherMembers = it);
+    return !awaited.containsAll(otherMembers);
+  }
+
+  /** Ends the effect of {@link #includeAllMembers}. */
+  void excludeOtherMembers() {
+    otherMembers = List.of();
+  }
+
+  /** Returns why a directory that no member serves may retain what this round has not found. */
+  Optional<String> findUnavailability() {
+    return gapReports.stream()
+        .map(GapReport::unavailability)
+        .filter(it -> !it.isEmpty())
+        .findFirst();
+  }
+
+  /**
+   * Returns {@code common}, unless the messages that it reports as trimmed may be retained, and no
+   * member's retention has deleted the last of them.
+   */
   SubscriptionException applyUnavailability(SubscriptionException common) {
-    for (var entry : unavailabilities.entrySet()) {
-      if (common.getReason() == Reason.HISTORY_TRIMMED
-          && common.getIndex() > 0
-          && requireNonNull(failures.get(entry.getKey())).getIndex() == common.getIndex()) {
-        return new SubscriptionException(
-            Reason.HISTORY_UNAVAILABLE,
-            common.getIndex(),
-            "the messages before index %d precede a restart and may be retained, but %s"
-                .formatted(common.getIndex(), entry.getValue()));
-      }
+    long nextIndex = common.getIndex();
+    String unavailability = findUnavailability().orElse(null);
+    if (common.getReason() != Reason.HISTORY_TRIMMED || nextIndex <= 1 || unavailability == null) {
+      return common;
     }
-    return common;
+    return gapReports.stream().anyMatch(it -> it.hasTrimmed(nextIndex - 1))
+        ? new SubscriptionException(
+            Reason.HISTORY_TRIMMED,
+            nextIndex,
+            "the retention has deleted the messages before index %d from the running archives, and %s"
+                .formatted(nextIndex, unavailability))
+        : new SubscriptionException(
+            Reason.HISTORY_UNAVAILABLE,
+            nextIndex,
+            "the messages before index %d may be retained, but %s"
+                .formatted(nextIndex, unavailability));
   }
 
   /** Is empty at the end of the round. The random order spreads subscribers over the archives. */
@@ -111,7 +146,11 @@ final class SourceSearch {
       return Optional.empty();
     }
     return Stream.of(
-            sources.archives(), sources.formerArchives(), List.copyOf(referredAddresses), seeds)
+            sources.archives(),
+            sources.formerArchives(),
+            otherMembers,
+            List.copyOf(referredAddresses),
+            seeds)
         .flatMap(this::shuffle)
         .filter(it -> !askedAddresses.contains(it))
         .findFirst();
@@ -130,8 +169,7 @@ final class SourceSearch {
           .findFirst()
           .filter(_ -> failures.keySet().containsAll(seeds));
     }
-    List<String> addresses = new ArrayList<>(sources.archives());
-    addresses.addAll(sources.formerArchives());
+    List<String> addresses = listAwaitedAddresses();
     if (!failures.keySet().containsAll(addresses)) {
       return Optional.empty();
     }
@@ -139,6 +177,12 @@ final class SourceSearch {
     return answers.stream().map(SubscriptionException::getReason).distinct().count() > 1
         ? Optional.empty()
         : answers.stream().min(Comparator.comparingLong(SourceSearch::getRank));
+  }
+
+  private List<String> listAwaitedAddresses() {
+    return Stream.of(sources.archives(), sources.formerArchives(), otherMembers)
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Prefers the answer with the most history. */

@@ -75,6 +75,10 @@ public final class SubscriberClient implements Subscription {
   private long servedNanos;
   private @Nullable Reason failureReason;
   private long failureNanos;
+
+  /** The last failure that a member has sent. An unreachable address must not hide it. */
+  private String lastAnswer = "";
+
   private volatile Optional<String> source = Optional.empty();
   private volatile long durableIndex;
   private volatile String problem = "";
@@ -178,9 +182,14 @@ public final class SubscriberClient implements Subscription {
       searchIndex = failure.getIndex();
       failureReason = null;
     } else if (failure != null && isBeforeOldest(failure)) {
+      if (search.findUnavailability().isPresent()) {
+        LOG.warn("The subscriber {} omits earlier history: {}", name, failure.getDetail());
+      }
       cursor = HistoryCursor.atIndex(failure.getIndex());
       searchIndex = 0;
       failureReason = null;
+    } else if (reason == Reason.HISTORY_UNAVAILABLE && search.includeAllMembers()) {
+      LOG.debug("The subscriber {} asks all members for the history", name);
     } else if (failure != null && nowNanos - failureNanos >= getConfirmationNanos(failure)) {
       finish(failure);
     } else if (!hasWarned && nowNanos - servedNanos > TIMING.removalDeadlineNanos()) {
@@ -285,16 +294,11 @@ public final class SubscriberClient implements Subscription {
       try {
         switch (SubscriptionMessage.readFrom(frame)) {
           case Entries entries -> acceptEntries(entries, frame);
-          case Failure(
-                  var sources,
-                  Reason reason,
-                  long index,
-                  String detail,
-                  String unavailability) -> {
+          case Failure(var sources, Reason reason, long index, String detail, var gapReport) -> {
             search.recordFailure(
                 address, new SubscriptionException(reason, index, detail), sources);
-            search.recordUnavailability(address, unavailability);
-            fail(detail);
+            search.recordGapReport(gapReport);
+            failWithAnswer(detail);
           }
           case Unavailable(var sources, String detail) -> {
             search.addReferrals(sources);
@@ -345,6 +349,8 @@ public final class SubscriberClient implements Subscription {
         LOG.info("The subscriber {} reads from {}", name, address);
         source = Optional.of(address);
         problem = "";
+        lastAnswer = "";
+        search.excludeOtherMembers();
         hasWarned = false;
         failureReason = null;
         backoff.reset();
@@ -363,8 +369,8 @@ public final class SubscriberClient implements Subscription {
       if (attempt == this) {
         search.recordFailure(
             address, new SubscriptionException(reason, 0, address + ": " + detail));
+        failWithAnswer(detail);
       }
-      fail(detail);
     }
 
     @Override
@@ -372,9 +378,15 @@ public final class SubscriberClient implements Subscription {
       fail(reason);
     }
 
+    private void failWithAnswer(String detail) {
+      lastAnswer = address + ": " + detail;
+      fail(detail);
+    }
+
     void fail(String reason) {
       if (attempt == this) {
-        problem = address + ": " + reason;
+        String own = address + ": " + reason;
+        problem = lastAnswer.isEmpty() || lastAnswer.equals(own) ? own : lastAnswer + "; " + own;
         endAttempt();
         askNextMember();
       }

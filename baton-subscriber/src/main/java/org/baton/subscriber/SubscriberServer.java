@@ -20,13 +20,13 @@ import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.api.SubscriptionException;
 import org.baton.api.SubscriptionException.Reason;
+import org.baton.core.member.history.GapReport;
 import org.baton.core.member.history.HistoryCursor;
 import org.baton.core.member.history.HistoryExtent;
 import org.baton.core.member.history.HistoryFeed;
 import org.baton.core.member.history.RetainedHistory;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
-import org.baton.core.state.Lineage;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.codec.MalformedMessageException;
@@ -248,7 +248,14 @@ public final class SubscriberServer {
           serveRange(fetch.cursor(), fetch.cursor().findRange(extent), head);
         }
       } catch (SubscriptionException e) {
-        sendFailure(new Failure(sources, e.getReason(), e.getIndex(), e.getDetail(), ""), head);
+        if (e.getReason() == Reason.HISTORY_TRIMMED && e.getIndex() == 0) {
+          // The lineage lacks the cursor's generation, and its directories may remain.
+          enqueueRead(head, () -> reportGapAfter(fetch.cursor(), e.getDetail(), head));
+        } else {
+          sendFailure(
+              new Failure(sources, e.getReason(), e.getIndex(), e.getDetail(), GapReport.EMPTY),
+              head);
+        }
       } catch (IOException | RuntimeException e) {
         sendUnavailable(e.toString());
       }
@@ -343,11 +350,8 @@ public final class SubscriberServer {
       String detail = "it cannot read its archive: " + cause;
       if (cause instanceof IOException && !head.state().isArchiving(self.id())) {
         long nextIndex = isSearching ? getSearchIndex(head) : 0;
-        Lineage lineage = head.state().durability().orElseThrow().record().lineage();
-        String unavailability =
-            lineage.mayFollowRestart(nextIndex) ? self + " cannot read its archive: " + cause : "";
-        sendFailure(
-            new Failure(sources, Reason.HISTORY_TRIMMED, nextIndex, detail, unavailability), head);
+        var report = new GapReport(self + " cannot read its archive: " + cause, List.of(), 0, 0);
+        sendFailure(new Failure(sources, Reason.HISTORY_TRIMMED, nextIndex, detail, report), head);
       } else {
         sendUnavailable(detail);
       }
@@ -383,10 +387,8 @@ public final class SubscriberServer {
           scheduler.schedule(0, () -> sendEntries(reply, retained, diskByteCount));
         } else {
           HistoryCursor cursor = reply.range().cursor();
-          reportTrimmed(
-              "no archive retains what follows index " + cursor.position().index(),
-              feed.getRetainedHistory(head.state()).findSegmentAfter(cursor.getFirstIndex()),
-              head);
+          reportGapAfter(
+              cursor, "no archive retains what follows index " + cursor.position().index(), head);
         }
       } finally {
         batch.forEach(ByteBuf::release);
@@ -394,18 +396,23 @@ public final class SubscriberServer {
     }
 
     /** Runs on the disk's executor. */
+    private void reportGapAfter(HistoryCursor cursor, String cause, HistoryFeed.Head head)
+        throws IOException {
+      RetainedHistory history = feed.getRetainedHistory(head.state());
+      reportTrimmed(cause, history.findSegmentAfter(cursor.getFirstIndex()), head);
+    }
+
+    /** Runs on the disk's executor. */
     private void reportTrimmed(String cause, long nextIndex, HistoryFeed.Head head)
         throws IOException {
       String detail =
           cause + (nextIndex == 0 ? "" : "; the history continues at index " + nextIndex);
-      String unavailability =
-          feed.getRetainedHistory(head.state()).describeUnavailability(nextIndex);
+      GapReport report = feed.getRetainedHistory(head.state()).createGapReport();
       scheduler.schedule(
           0,
           () ->
               sendFailure(
-                  new Failure(sources, Reason.HISTORY_TRIMMED, nextIndex, detail, unavailability),
-                  head));
+                  new Failure(sources, Reason.HISTORY_TRIMMED, nextIndex, detail, report), head));
     }
 
     private void sendEntries(Entries reply, List<ByteBuf> batch, AtomicLong counter) {

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.baton.api.SubscriberConfig;
 import org.baton.api.SubscriptionException;
+import org.baton.core.member.history.GapReport;
 import org.baton.core.member.history.HistoryCursor;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
@@ -43,14 +44,14 @@ public sealed interface SubscriptionMessage {
   /**
    * This member cannot continue the cursor. Another may.
    *
-   * @param unavailability why the messages before {@code index} may still be retained, or empty
+   * @param gapReport tells whether the messages before {@code index} may still be retained
    */
   record Failure(
       Sources sources,
       SubscriptionException.Reason reason,
       long index,
       String detail,
-      @Since(3) String unavailability)
+      @Since(3) GapReport gapReport)
       implements SubscriptionMessage {}
 
   /** This member does not know whether the cursor can be continued. */

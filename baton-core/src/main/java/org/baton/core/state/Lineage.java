@@ -24,6 +24,9 @@ import org.baton.spi.codec.Since;
  *     that generation made no callback. An archive's later events are not part of this history
  * @param holderAddresses by address, the last earlier generation at whose end a member with that
  *     address was a current or former archive member. No later archive copies that history
+ * @param omitsHolders a forced restart below level 3 precedes those that recorded their holders
+ * @param abandonedGenerations the latest generations that this lineage listed before a forced
+ *     restart returned to an earlier one
  */
 public record Lineage(
     List<Generation> generations,
@@ -32,26 +35,30 @@ public record Lineage(
     List<Long> legacyMemberIds,
     Map<Long, Long> forcedIndexes,
     @Since(2) Map<Long, Long> endSlots,
-    @Since(3) Map<String, Long> holderAddresses) {
-  public static final Lineage UNRECORDED =
-      new Lineage(List.of(), 0, Map.of(), List.of(), Map.of(), Map.of(), Map.of());
+    @Since(3) Map<String, Long> holderAddresses,
+    @Since(3) boolean omitsHolders,
+    @Since(3) List<AbandonedGeneration> abandonedGenerations) {
+  public static final Lineage UNRECORDED = createWithoutRestarts(List.of());
 
   private static final int MAX_GENERATION_COUNT = 1024;
   private static final int LEVEL_2_MAX_GENERATION_COUNT = 32;
+  private static final int MAX_ABANDONED_COUNT = 32;
 
   /** The end of a lineage. {@code voters} is empty if {@code generation} has a founder. */
   public record Head(Generation generation, long lastForcedNumber, MemberSample voters) {}
 
+  /** The history of {@code generation} equals this one up to the end of {@code ancestor}. */
+  @Since(3)
+  public record AbandonedGeneration(Generation generation, Generation ancestor) {}
+
   /** Returns the lineage of a new group. */
   public static Lineage createFirst(long founderId) {
+    return createWithoutRestarts(List.of(new Generation(1, founderId)));
+  }
+
+  private static Lineage createWithoutRestarts(List<Generation> generations) {
     return new Lineage(
-        List.of(new Generation(1, founderId)),
-        0,
-        Map.of(),
-        List.of(),
-        Map.of(),
-        Map.of(),
-        Map.of());
+        generations, 0, Map.of(), List.of(), Map.of(), Map.of(), Map.of(), false, List.of());
   }
 
   /** Returns the lineage of {@code child}, which has restored the history of {@code parent}. */
@@ -71,7 +78,37 @@ public record Lineage(
         oldest.hasFounder() ? List.of() : legacyMemberIds,
         new TreeMap<>(new TreeMap<>(forcedIndexes).subMap(oldest.number(), parent.number())),
         new TreeMap<>(new TreeMap<>(endSlots).subMap(oldest.number(), parent.number())),
-        retainedHolders);
+        retainedHolders,
+        level >= 3 && mayOmitHolders(),
+        level >= 3 ? listAbandonedAfter(parent) : List.of());
+  }
+
+  private List<AbandonedGeneration> listAbandonedAfter(Generation parent) {
+    List<AbandonedGeneration> all = new ArrayList<>(abandonedGenerations);
+    if (generations.contains(parent)) {
+      all.replaceAll(
+          it ->
+              it.ancestor().number() > parent.number()
+                  ? new AbandonedGeneration(it.generation(), parent)
+                  : it);
+      generations.stream()
+          .filter(it -> it.number() > parent.number())
+          .forEach(it -> all.add(new AbandonedGeneration(it, parent)));
+    }
+    return all.stream().skip(Math.max(all.size() - MAX_ABANDONED_COUNT, 0)).toList();
+  }
+
+  /** Returns the last index that the unlisted {@code generation} shares with this history. */
+  public Optional<Long> findSharedIndex(Generation generation) {
+    return abandonedGenerations.stream()
+        .filter(it -> it.generation().equals(generation))
+        .findAny()
+        .flatMap(it -> findEndIndex(it.ancestor()));
+  }
+
+  /** Tells whether a forced restart below level 3 has dropped the archive members of a view. */
+  boolean mayOmitHolders() {
+    return omitsHolders || (lastForcedNumber > 0 && holderAddresses.isEmpty());
   }
 
   /** Records that the directories of {@code holders} may have the history up to {@code parent}. */
@@ -85,16 +122,9 @@ public record Lineage(
         legacyMemberIds,
         forcedIndexes,
         endSlots,
-        addresses);
-  }
-
-  /** Tells whether the message at {@code index} may be the first one after a restart. */
-  public boolean mayFollowRestart(long index) {
-    return index > 1
-        && (recoveredIndexes.containsValue(index - 1)
-            || forcedIndexes.containsValue(index - 1)
-            || (mayHaveExpiredGenerations()
-                && index <= findEndIndex(generations.getFirst()).orElse(0L)));
+        addresses,
+        omitsHolders,
+        abandonedGenerations);
   }
 
   /** Tells whether {@code generation} may be an ancestor that no longer fits into the list. */
@@ -119,7 +149,9 @@ public record Lineage(
             legacyMemberIds,
             indexes,
             endSlots,
-            holderAddresses)
+            holderAddresses,
+            omitsHolders,
+            abandonedGenerations)
         : new Lineage(
             generations,
             lastForcedNumber,
@@ -127,7 +159,9 @@ public record Lineage(
             legacyMemberIds,
             forcedIndexes,
             endSlots,
-            holderAddresses);
+            holderAddresses,
+            omitsHolders,
+            abandonedGenerations);
   }
 
   public Lineage withEndSlot(Generation parent, long endSlot) {
@@ -140,7 +174,9 @@ public record Lineage(
         legacyMemberIds,
         forcedIndexes,
         slots,
-        holderAddresses);
+        holderAddresses,
+        omitsHolders,
+        abandonedGenerations);
   }
 
   /** {@code memberIds} must include every voter since the founding. */
@@ -153,7 +189,9 @@ public record Lineage(
             memberIds,
             forcedIndexes,
             endSlots,
-            holderAddresses)
+            holderAddresses,
+            omitsHolders,
+            abandonedGenerations)
         : this;
   }
 
@@ -172,6 +210,14 @@ public record Lineage(
     return findRecoveredIndex(generation)
         .or(() -> Optional.ofNullable(forcedIndexes.get(generation.number())))
         .filter(_ -> generations.contains(generation));
+  }
+
+  /** Like {@link #findEndIndex}, with the slot. A restart at level 1 has not recorded that. */
+  public Optional<ArchivePosition> findEnd(Generation generation) {
+    Long endSlot = endSlots.get(generation.number());
+    return endSlot == null
+        ? Optional.empty()
+        : findEndIndex(generation).map(endIndex -> new ArchivePosition(endSlot, endIndex));
   }
 
   /**

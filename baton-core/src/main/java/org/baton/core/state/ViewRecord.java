@@ -184,13 +184,9 @@ public record ViewRecord(
     return departed.size() < MAX_DEPARTED_COUNT || !lineage.legacyMemberIds().isEmpty();
   }
 
-  /**
-   * Tells whether a restart below level 3 may have left history at an address that is not listed.
-   */
+  /** Tells whether a former archive member may have history at an address that is not listed. */
   public boolean mayOmitHolders() {
-    return lineage.holderAddresses().isEmpty()
-        && (lineage.lastForcedNumber() > 0
-            || formerArchiveMembers.size() == MAX_FORMER_ARCHIVE_COUNT);
+    return lineage.mayOmitHolders() || formerArchiveMembers.size() == MAX_FORMER_ARCHIVE_COUNT;
   }
 
   /** Returns the ids of all current and former members that this record lists. */

@@ -56,6 +56,22 @@ class LineageTest {
   }
 
   @Test
+  void restartAtLevel3DoesNotHideThatAnEarlierForceRecordedNoHolders() {
+    var forced = new Generation(5000, 55);
+    List<Peer> holders = List.of(new Peer(1, "first", "host", "host:1"));
+    for (int level : List.of(2, 3)) {
+      Lineage lineage =
+          THIRD
+              .addGeneration(FIRST, forced, true, level)
+              .withHolders(FIRST, level == 3 ? holders : List.of())
+              .addGeneration(forced, new Generation(5001, 66), false, 3)
+              .withHolders(forced, holders);
+
+      assertThat(lineage.mayOmitHolders()).isEqualTo(level == 2);
+    }
+  }
+
+  @Test
   void forcedRestartOverridesADivergence() {
     Lineage.Head sibling = new Lineage.Head(new Generation(2, 22), 0, MemberSample.EMPTY);
 

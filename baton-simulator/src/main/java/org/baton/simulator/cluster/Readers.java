@@ -248,8 +248,7 @@ public final class Readers {
     return switch (reason) {
       case HISTORY_TRIMMED -> true;
       case HISTORY_UNAVAILABLE ->
-          cluster.getIncarnations().stream()
-              .anyMatch(it -> !it.getApplication().getRestarts().isEmpty());
+          cluster.getIncarnations().stream().anyMatch(it -> !it.isRunning());
       case HISTORY_ABANDONED -> mayAbandonHistory;
       case UNSUPPORTED -> cluster.getSettings().release().maxLevel() == Release.FIRST_LEVEL;
       default -> false;

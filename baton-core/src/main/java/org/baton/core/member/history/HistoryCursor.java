@@ -152,7 +152,7 @@ public record HistoryCursor(Kind kind, MessagePosition position, long slotIndex)
               Reason.HISTORY_TRIMMED, 0, "the group no longer lists generation " + own.number())
           : new SubscriptionException(
               Reason.HISTORY_ABANDONED,
-              0,
+              Math.min(lineage.findSharedIndex(own).orElse(0L), position.index()),
               "the group's history does not descend from the generation of position " + position);
     }
     long endIndex = lineage.findEndIndex(own).orElse(Long.MAX_VALUE);

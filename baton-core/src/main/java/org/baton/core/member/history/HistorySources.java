@@ -78,14 +78,12 @@ final class HistorySources {
         addresses.contains(member.address()) || holderAddresses.contains(member.address());
   }
 
-  /** Returns the addresses that may have history from before a restart, and have no member. */
+  /** Returns the addresses that may have history, and have no member. */
   static List<String> listAbsentHolders(GroupState state) {
     ViewRecord record = state.durability().orElseThrow().record();
     Set<String> addresses = new TreeSet<>(record.lineage().holderAddresses().keySet());
-    if (addresses.isEmpty()) {
-      // A restart below level 3 records no holders.
-      record.formerArchiveMembers().forEach(it -> addresses.add(it.address()));
-    }
+    record.formerArchiveMembers().forEach(it -> addresses.add(it.address()));
+    record.listArchiveMembers().forEach(it -> addresses.add(it.address()));
     state.membership().listMembers().forEach(it -> addresses.remove(it.address()));
     return List.copyOf(addresses);
   }

@@ -2,11 +2,13 @@ package org.baton.core.member.history;
 
 import java.io.IOException;
 import java.util.List;
+import org.baton.api.Peer;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Lineage;
 import org.baton.core.storage.record.ArchiveCatalog;
+import org.baton.core.storage.record.TrimMark;
 import org.baton.core.storage.segment.Archive;
 import org.baton.core.storage.segment.ArchiveReader;
 import org.baton.core.storage.segment.CorruptFileException;
@@ -72,26 +74,35 @@ public final class RetainedHistory {
     }
   }
 
-  /**
-   * Returns why the messages before {@code nextIndex} may be retained although no member serves
-   * them, or an empty string. Archives copy the history of their own generation, so that applies
-   * only at a restart.
-   */
-  public String describeUnavailability(long nextIndex) throws IOException {
-    if (!lineage.mayFollowRestart(nextIndex)) {
-      return "";
-    }
+  /** Returns what this member knows about the messages that it lacks. */
+  public GapReport createGapReport() throws IOException {
+    String unavailability = describeUnavailability();
+    TrimMark mark =
+        TrimMark.read(catalog.disk()).filter(it -> lineage.contains(it.generation())).orElse(null);
+    return new GapReport(
+        unavailability,
+        unavailability.isEmpty()
+            ? List.of()
+            : state.membership().listMembers().stream().map(Peer::address).toList(),
+        mark == null ? 0 : mark.firstIndex(),
+        mark == null
+            ? 0
+            : Math.min(
+                mark.lastIndex(), lineage.findEndIndex(mark.generation()).orElse(Long.MAX_VALUE)));
+  }
+
+  private String describeUnavailability() throws IOException {
     List<String> absentAddresses = HistorySources.listAbsentHolders(state);
     if (!absentAddresses.isEmpty()) {
       return "no member runs at the former archives " + String.join(", ", absentAddresses);
     }
-    if (state.durability().orElseThrow().record().mayOmitHolders()) {
-      return "a restart below feature level 3 has not recorded their holders";
+    if (catalog.listWithHistory().stream()
+        .map(ArchiveCatalog::getGeneration)
+        .anyMatch(lineage::mayHaveExpired)) {
+      return "an archive has generations that the group no longer lists";
     }
-    return catalog.listWithHistory().stream()
-            .map(ArchiveCatalog::getGeneration)
-            .anyMatch(lineage::mayHaveExpired)
-        ? "an archive has generations that the group no longer lists"
+    return state.durability().orElseThrow().record().mayOmitHolders()
+        ? "the group no longer lists all of its former archives"
         : "";
   }
 }

@@ -35,6 +35,7 @@ import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.codec.Since;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
@@ -61,9 +62,24 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
     /** The polled member has all of its slots, and waits only for its own disk. */
     record Finished() implements RemovalMessage {}
 
-    /** {@code groupId} and {@code generation} are 0 in a memory-only group. */
-    record Query(long groupId, long generation, long epoch, long nodeId, List<Long> memberIds)
-        implements RemovalMessage {}
+    /**
+     * {@code groupId} and {@code generation} are 0 in a memory-only group.
+     *
+     * @param founderId that of the generation, or 0 from release 0.4.0
+     */
+    record Query(
+        long groupId,
+        long generation,
+        long epoch,
+        long nodeId,
+        List<Long> memberIds,
+        @Since(3) long founderId)
+        implements RemovalMessage {
+      /** A group that returns to a backup uses the later numbers again. */
+      boolean hasGenerationOf(Query other) {
+        return generation == other.generation && (founderId == 0 || founderId == other.founderId);
+      }
+    }
 
     record Answer(Peer sourceNode, RemovalNotice notice) implements RemovalMessage {}
   }
@@ -248,7 +264,7 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
 
   private void answerQuery(Peer source, RemovalMessage.Query query, GroupState current) {
     RemovalMessage.Query own = createQuery(current);
-    if (query.generation() == own.generation()) {
+    if (query.hasGenerationOf(own)) {
       leavingNodes.recordAnswer(query.nodeId(), query.epoch(), clock.getNanos());
       leavingNodes.recordAnswer(source.id(), query.epoch(), clock.getNanos());
     }
@@ -259,7 +275,7 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
         own.groupId() == 0 ? !removals.isEmpty() : query.groupId() == own.groupId();
     if (!isRemoved
         && isSameGroup
-        && query.generation() == own.generation()
+        && query.hasGenerationOf(own)
         && query.epoch() < own.epoch()
         && durablePosition.slotIndex() > epochBoundarySlot
         && current.membership().findNode(query.nodeId()).isEmpty()) {
@@ -276,7 +292,8 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
         current.durability().map(Durability::getGeneration).orElse(0L),
         current.getEpoch(),
         ownNode.id(),
-        ownNode.listMemberIds());
+        ownNode.listMemberIds(),
+        current.durability().map(it -> it.identifyGeneration().founderId()).orElse(0L));
   }
 
   private Node getOwnNode(GroupState current) {

@@ -134,7 +134,7 @@ final class HistoryCopier {
     if (overlay == null) {
       overlay = new SpoolOverlay(local.platform());
     }
-    Inventory readable = inventory.merge(spooled);
+    Inventory readable = inventory.cutAt(history.generation(), history.end()).merge(spooled);
     Optional<StoredHistory> stored = StoredHistory.assemble(history.listExtents(readable));
     List<PooledHistory.Offer> offers = history.listOffers(stored.map(StoredHistory::getEnd));
     copyFile(

@@ -35,6 +35,26 @@ record Inventory(List<Extent> extents, List<EndMark> endMarks) {
           archiveName, generation, hasSnapshot, start, end, damaged, syncedEnd, sample);
     }
 
+    /** Keeps a snapshot that follows {@code limit} without a message in between. */
+    private Optional<Extent> cutAt(ArchivePosition limit) {
+      if (start.lastIndex() > limit.lastIndex()) {
+        return Optional.empty();
+      }
+      ArchivePosition last = start.isAfter(limit) ? start : limit;
+      return Optional.of(
+          end.isAfter(last)
+              ? new Extent(
+                  archiveName,
+                  generation,
+                  hasSnapshot,
+                  start,
+                  last,
+                  false,
+                  syncedEnd.isAfter(last) ? last : syncedEnd,
+                  members)
+              : this);
+    }
+
     boolean continuesFrom(ArchivePosition position) {
       return !start.isAfter(position) && end.isAfter(position);
     }
@@ -70,6 +90,16 @@ record Inventory(List<Extent> extents, List<EndMark> endMarks) {
 
   Inventory remove(List<Extent> deleted) {
     return new Inventory(extents.stream().filter(it -> !deleted.contains(it)).toList(), endMarks);
+  }
+
+  /** Omits what follows {@code limit} in {@code generation}. */
+  Inventory cutAt(Generation generation, ArchivePosition limit) {
+    return new Inventory(
+        extents.stream()
+            .flatMap(
+                it -> it.generation().equals(generation) ? it.cutAt(limit).stream() : Stream.of(it))
+            .toList(),
+        endMarks);
   }
 
   Inventory merge(Inventory other) {

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.member.join.PollTiming;
 import org.baton.core.member.restart.Inventory.Extent;
+import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Generation;
 import org.baton.core.state.Lineage;
@@ -177,14 +178,16 @@ final class RestartStatusTable {
    * snapshot is older.
    */
   Optional<PooledHistory> findHistory() {
+    long number = findArchiveGeneration().orElse(record.version().generation());
     List<PooledHistory.Source> sources =
         selectEntries(it -> !it.inventory().equals(Inventory.EMPTY))
             .map(
                 it ->
                     new PooledHistory.Source(
-                        it.member(), it.status().inventory(), it.status().isDiskSlow()))
+                        it.member(),
+                        cutGenerationsBefore(number, it.status().inventory()),
+                        it.status().isDiskSlow()))
             .toList();
-    long number = findArchiveGeneration().orElse(record.version().generation());
     List<Extent> snapshots =
         selectExtents()
             .filter(Extent::hasSnapshot)
@@ -209,6 +212,19 @@ final class RestartStatusTable {
         .findFirst()
         .flatMap(it -> PooledHistory.assemble(it.generation(), sources, it.members().ids()))
         .or(() -> recorded);
+  }
+
+  /** The successor of each such generation has used the indexes after its end again. */
+  private Inventory cutGenerationsBefore(long number, Inventory inventory) {
+    Inventory result = inventory;
+    for (Extent extent : inventory.extents()) {
+      Generation generation = extent.generation();
+      if (generation.number() < number) {
+        Optional<ArchivePosition> end = record.lineage().findEnd(generation);
+        result = end.isPresent() ? result.cutAt(generation, end.get()) : result;
+      }
+    }
+    return result;
   }
 
   private Stream<Extent> selectExtents() {

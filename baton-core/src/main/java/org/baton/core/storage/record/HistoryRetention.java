@@ -18,6 +18,8 @@ import java.util.function.LongSupplier;
 import org.baton.api.MemberConfig;
 import org.baton.core.platform.Disk;
 import org.baton.core.platform.FileIndex;
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.storage.segment.Archive;
 import org.baton.core.storage.segment.HistoryFile;
 import org.baton.core.storage.segment.RecordFiles;
 import org.baton.core.text.PlainTextLogger;
@@ -119,10 +121,34 @@ public final class HistoryRetention {
       RecordFiles.delete(disk, oldest.fileName());
       LOG.info("data directory {}: deleted {}, because {}", disk, oldest.fileName(), cause);
       removeEntry(oldest.fileName());
+      recordDeletion(oldest.file());
       missingFileCount = Math.max(missingFileCount - 1, 0);
     }
     ages.saveIfDue(entriesByName.keySet());
     return historyBytes;
+  }
+
+  /** Updates the {@link TrimMark}. A failure only leaves an earlier one. */
+  private void recordDeletion(HistoryFile file) {
+    Archive archive = new Archive(disk, file.archiveName()).includeHistory();
+    ArchivePosition start = file.start();
+    try {
+      ArchivePosition end = archive.findSegmentFrom(start.slotIndex() + 1).orElse(null);
+      if (end == null) {
+        end = archive.findRetiredEnd(start).orElse(start);
+        archive.deleteRetiredEnd();
+      }
+      if (end.lastIndex() > start.lastIndex()) {
+        new TrimMark(ArchiveCatalog.getGeneration(archive), start.lastIndex() + 1, end.lastIndex())
+            .addTo(disk);
+      }
+    } catch (IOException e) {
+      LOG.warn(
+          "data directory {}: cannot record the deletion of {}: {}",
+          disk,
+          file.getName(),
+          e.toString());
+    }
   }
 
   /** History of a later generation than {@code newestGeneration} is not this group's. */
