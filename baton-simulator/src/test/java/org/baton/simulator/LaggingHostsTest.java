@@ -49,16 +49,22 @@ class LaggingHostsTest {
 
   @Test
   void oneHostReducesItsLag() {
-    assertLagsDecrease(1);
+    assertLagsDecrease(1, Duration.ZERO);
+  }
+
+  /** One batch of 384 KiB in each round trip would be less than the stream. */
+  @Test
+  void distantHostReducesItsLag() {
+    assertLagsDecrease(1, Duration.ofMillis(100));
   }
 
   @Test
   void twoHostsReduceTheirLag() {
-    assertLagsDecrease(2);
+    assertLagsDecrease(2, Duration.ZERO);
   }
 
-  private static void assertLagsDecrease(int laggingHostCount) {
-    CatchUp catchUp = runCatchUp(laggingHostCount);
+  private static void assertLagsDecrease(int laggingHostCount, Duration delay) {
+    CatchUp catchUp = runCatchUp(laggingHostCount, delay);
     assertThat(catchUp.lagIncreases())
         .filteredOn(it -> it >= 0)
         .as("lag increases, with %d of 3 archives serving", catchUp.sourceCount())
@@ -66,7 +72,7 @@ class LaggingHostsTest {
   }
 
   /** Returns only after the run has passed all of its other checks. */
-  private static CatchUp runCatchUp(int laggingHostCount) {
+  private static CatchUp runCatchUp(int laggingHostCount, Duration delay) {
     var result = new CompletableFuture<CatchUp>();
     Outcome outcome =
         new Simulation(1, SETTINGS, null)
@@ -77,13 +83,13 @@ class LaggingHostsTest {
                           cluster.getWorld(), COSTS, Collections.nCopies(HOST_COUNT, HOST));
                   cluster.startInitialMembers();
                 },
-                cluster -> result.complete(measureCatchUp(cluster, laggingHostCount)));
+                cluster -> result.complete(measureCatchUp(cluster, laggingHostCount, delay)));
 
     assertThat(outcome.violations()).isEmpty();
     return result.resultNow();
   }
 
-  private static CatchUp measureCatchUp(Cluster cluster, int laggingHostCount) {
+  private static CatchUp measureCatchUp(Cluster cluster, int laggingHostCount, Duration delay) {
     RestartScripts.awaitFullArchive(cluster);
     cluster.forbidEvictions();
     List<SimulatedMember> archives = RestartScripts.listArchiving(cluster);
@@ -95,6 +101,9 @@ class LaggingHostsTest {
     for (SimulatedMember laggard : laggards) {
       Scripts.setLogBytes(cluster, laggard, LOG_BYTES);
       cluster.getFaults().slowConsumer(laggard, SLOW_MESSAGE_COST, SLOW_PERIOD);
+      if (delay.isPositive()) {
+        cluster.getFaults().delay(laggard, delay, RestartScripts.FOREVER);
+      }
     }
     cluster.runFor(recoveryTime);
     List<Long> initialLags = listLags(cluster, laggards);

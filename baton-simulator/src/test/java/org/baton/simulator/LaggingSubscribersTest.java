@@ -6,21 +6,22 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.baton.api.Subscription;
 import org.baton.api.SubscriptionStart;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.SimulatedSubscriber;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.NodeDisk;
 import org.baton.simulator.platform.SeededRandom;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /**
- * Subscribers start at one position, 5 s behind a stream of 3 MB/s. Their only archive has the last
- * 4 MiB in memory, and reads a batch of 2 MiB in 200 ms, which is 3.5 times the live rate.
+ * Subscribers start at one position, 5 s behind a stream of 3 MB/s. An archive has the last 4 MiB
+ * in memory. One that reads a batch of 2 MiB in 200 ms has 3.5 times the live rate.
  */
 class LaggingSubscribersTest {
   private static final int MESSAGES_PER_SECOND = 300;
@@ -46,11 +47,53 @@ class LaggingSubscribersTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "O47: an archive reads the same entries from its disk for each lagging subscriber",
-      failure = "\\[subscribers that lag by over 1 s\\] Expecting empty but was: .*")
   void fourSubscribersCatchUp() {
     assertCatchesUp(4, DISK_LATENCY);
+  }
+
+  /** They are further apart than the archive's last reads reach. */
+  @Test
+  void fourSubscribersAtDifferentPositionsConverge() {
+    RestartScripts.runScript(
+        SETTINGS,
+        cluster -> {
+          startLoad(cluster, RestartScripts.listArchiving(cluster), DISK_LATENCY);
+          List<SimulatedSubscriber> subscribers = new ArrayList<>();
+          for (int index = 0; index < 4; index++) {
+            saveState(cluster);
+            subscribers.add(cluster.getReaders().startSubscriber());
+            subscribers.getLast().stopFor(Duration.ofSeconds(3L * (4 - index)));
+            cluster.runFor(Duration.ofSeconds(2));
+          }
+
+          awaitCatchUp(
+              cluster,
+              () ->
+                  subscribers.stream()
+                      .mapToLong(SimulatedSubscriber::getLastIndex)
+                      .min()
+                      .orElseThrow(),
+              Duration.ofSeconds(35));
+        });
+  }
+
+  /** One of the three archives reads at about the live rate. */
+  @Test
+  void subscriberLeavesASlowArchive() {
+    RestartScripts.runScript(
+        SETTINGS.withArchive(new ClusterSettings.Archive(3, 64 << 20)),
+        cluster -> {
+          SimulatedMember slow = RestartScripts.listArchiving(cluster).getLast();
+          startLoad(cluster, List.of(slow), Duration.ofMillis(450));
+          cluster.runFor(Duration.ofSeconds(5));
+          Subscription subscription =
+              cluster.getReaders().subscribe(List.of(slow), SubscriptionStart.atIndex(1));
+          cluster.await(subscription.whenStarted());
+          assertThat(subscription.getStatus().source()).contains(slow.getSelf().address());
+
+          awaitCatchUp(cluster, () -> subscription.getStatus().consumedIndex(), CATCH_UP_TIME);
+          subscription.close();
+        });
   }
 
   @Test
@@ -59,9 +102,6 @@ class LaggingSubscribersTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "O56: a subscriber gets one batch of 2 MiB in each round trip",
-      failure = "\\[lag in messages\\] Expecting actual: \\d+L to be less than: 150L")
   void distantSubscriberFollowsAStreamOf15MegabytesPerSecond() {
     assertFollowsStream(Duration.ofMillis(200));
   }
@@ -108,16 +148,8 @@ class LaggingSubscribersTest {
 
   private static List<Long> measureLags(
       Cluster cluster, int subscriberCount, Duration diskLatency) {
-    cluster.forbidEvictions();
-    NodeDisk disk =
-        RestartScripts.getDisk(cluster, RestartScripts.listArchiving(cluster).getFirst());
-    disk.setUsualLatencyMillis(0.1);
-    disk.setExtraLatencyNanos(diskLatency.toNanos());
-    cluster.getWorkload().start(LOAD);
-    cluster.runFor(WARM_UP_TIME);
-    cluster.getReaders().saveStates(1);
-    cluster.runFor(Duration.ofSeconds(1));
-    cluster.getReaders().saveStates(0);
+    startLoad(cluster, RestartScripts.listArchiving(cluster), diskLatency);
+    saveState(cluster);
     long startIndex = getDeliveredIndex(cluster);
     Scripts.awaitCondition(
         cluster,
@@ -136,6 +168,32 @@ class LaggingSubscribersTest {
                 it.findFailure().isEmpty()
                     && it.getLastIndex() > startIndex + INITIAL_LAG_MESSAGE_COUNT);
     return subscribers.stream().map(it -> getDeliveredIndex(cluster) - it.getLastIndex()).toList();
+  }
+
+  private static void startLoad(
+      Cluster cluster, List<SimulatedMember> slowArchives, Duration diskLatency) {
+    cluster.forbidEvictions();
+    for (SimulatedMember archive : slowArchives) {
+      NodeDisk disk = RestartScripts.getDisk(cluster, archive);
+      disk.setUsualLatencyMillis(0.1);
+      disk.setExtraLatencyNanos(diskLatency.toNanos());
+    }
+    cluster.getWorkload().start(LOAD);
+    cluster.runFor(WARM_UP_TIME);
+  }
+
+  private static void saveState(Cluster cluster) {
+    cluster.getReaders().saveStates(1);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getReaders().saveStates(0);
+  }
+
+  private static void awaitCatchUp(Cluster cluster, LongSupplier consumedIndex, Duration timeout) {
+    Scripts.awaitCondition(
+        cluster,
+        "a lag below 1 s",
+        () -> getDeliveredIndex(cluster) - consumedIndex.getAsLong() < MESSAGES_PER_SECOND,
+        timeout);
   }
 
   private static long getDeliveredIndex(Cluster cluster) {

@@ -21,6 +21,7 @@ import org.baton.api.SubscriptionStart;
 import org.baton.core.member.history.EntryBatch;
 import org.baton.core.member.history.HistoryCursor;
 import org.baton.core.member.history.HistoryEntry;
+import org.baton.core.member.history.SourceComparison;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.Backoff;
 import org.baton.core.timing.TimingConfig;
@@ -33,7 +34,8 @@ import org.slf4j.Logger;
 
 /**
  * A subscriber. It fetches from one member at a time, on the thread of its {@link Scheduler}, and
- * asks the next one whenever that fails. All its state is its cursor.
+ * asks the next one whenever that fails. While it is behind, it also compares their rates. All its
+ * state is its cursor.
  */
 public final class SubscriberClient implements Subscription {
   private static final Logger LOG = PlainTextLogger.getLogger(SubscriberClient.class);
@@ -58,6 +60,7 @@ public final class SubscriberClient implements Subscription {
   private final Environment environment;
   private final Scheduler scheduler;
   private final SourceSearch search;
+  private final SourceComparison<String> comparison;
   private final SubscriberDelivery delivery;
   private final Backoff backoff = new Backoff(TIMING.getGracePeriodNanos());
   private final boolean startsAtOldest;
@@ -92,6 +95,7 @@ public final class SubscriberClient implements Subscription {
     name = config.name();
     scheduler = environment.scheduler();
     search = new SourceSearch(config.seeds(), environment.random());
+    comparison = new SourceComparison<>(environment.random());
     delivery = new SubscriberDelivery(application, environment.deliveryExecutor());
     startsAtOldest = start instanceof SubscriptionStart.Oldest;
     searchIndex = startsAtOldest ? Long.MAX_VALUE : 0;
@@ -164,6 +168,10 @@ public final class SubscriberClient implements Subscription {
       endRound();
       return;
     }
+    connectTo(address);
+  }
+
+  private void connectTo(String address) {
     search.exclude(address);
     attempt = new Attempt(address);
     environment.connector().connect(address, attempt);
@@ -235,7 +243,7 @@ public final class SubscriberClient implements Subscription {
     }
     Attempt current = attempt;
     if (current != null
-        && current.awaitsReply
+        && (current.link == null || !current.window.isEmpty())
         && scheduler.nanoTime() - current.requestNanos > replyTimeoutNanos) {
       long timeoutMillis = replyTimeoutNanos / 1_000_000;
       // A batch, the handshakes, or the dead addresses of a name may need this long.
@@ -243,6 +251,19 @@ public final class SubscriberClient implements Subscription {
       current.fail("no reply within " + timeoutMillis + " ms");
     }
     scheduler.schedule(SubscriberServer.HEARTBEAT_NANOS, this::checkTimeout);
+  }
+
+  /** Takes each reply that leaves this subscriber behind. */
+  private void compareSources(String address, Entries reply, int byteCount, long fetchNanos) {
+    comparison
+        .recordReply(
+            address, byteCount, fetchNanos, scheduler.nanoTime(), () -> reply.sources().archives())
+        .ifPresent(
+            next -> {
+              endAttempt();
+              search.startRound();
+              connectTo(next);
+            });
   }
 
   private void onBatchConsumed() {
@@ -258,7 +279,9 @@ public final class SubscriberClient implements Subscription {
   private final class Attempt implements SubscriberLink.Listener {
     final String address;
     @Nullable SubscriberLink link;
-    boolean awaitsReply = true;
+    final FetchWindow window = new FetchWindow();
+
+    /** Since when the connection or the next reply is awaited. */
     long requestNanos = scheduler.nanoTime();
 
     Attempt(String address) {
@@ -272,16 +295,19 @@ public final class SubscriberClient implements Subscription {
         return;
       }
       link = opened;
-      awaitsReply = false;
       sendFetch();
     }
 
     void sendFetch() {
-      if (link != null && !awaitsReply && queuedBatchCount < MAX_QUEUED_BATCH_COUNT) {
-        awaitsReply = true;
-        requestNanos = scheduler.nanoTime();
+      while (attempt == this
+          && link != null
+          && !window.isFull()
+          && queuedBatchCount < MAX_QUEUED_BATCH_COUNT) {
+        boolean continuesReply = !window.isEmpty();
+        requestNanos = continuesReply ? requestNanos : scheduler.nanoTime();
+        window.recordFetch(scheduler.nanoTime());
         long consumedIndex = started ? delivery.getConsumedIndex() : cursor.position().index();
-        link.send(new Fetch(name, cursor, consumedIndex, searchIndex).encode());
+        link.send(new Fetch(name, cursor, consumedIndex, searchIndex, continuesReply).encode());
       }
     }
 
@@ -290,7 +316,6 @@ public final class SubscriberClient implements Subscription {
       if (attempt != this) {
         return;
       }
-      awaitsReply = false;
       try {
         switch (SubscriptionMessage.readFrom(frame)) {
           case Entries entries -> acceptEntries(entries, frame);
@@ -313,6 +338,8 @@ public final class SubscriberClient implements Subscription {
 
     private void acceptEntries(Entries reply, ByteBuf frame) throws IOException {
       HistoryCursor.Range range = reply.range();
+      long fetchNanos = window.recordReply(scheduler.nanoTime());
+      int byteCount = frame.readableBytes();
       List<HistoryEntry> entries = frame.isReadable() ? readEntries(range, frame) : List.of();
       recordService(reply);
       cursor = entries.isEmpty() ? range.cursor() : range.advanceTo(entries.getLast().position());
@@ -320,6 +347,13 @@ public final class SubscriberClient implements Subscription {
         queuedBatchCount++;
         delivery.deliverEntries(
             range, entries, () -> scheduler.schedule(0, SubscriberClient.this::onBatchConsumed));
+      }
+      boolean isBehind = !entries.isEmpty() && cursor.slotIndex() < range.lastSlot();
+      if (reply.acceptsContinuations()) {
+        window.adaptLimit(isBehind, entries.size());
+      }
+      if (isBehind) {
+        compareSources(address, reply, byteCount, fetchNanos);
       }
       sendFetch();
     }
@@ -343,6 +377,7 @@ public final class SubscriberClient implements Subscription {
       replyTimeoutNanos =
           Math.clamp(
               4 * (servedNanos - requestNanos), MIN_REPLY_TIMEOUT_NANOS, MAX_REPLY_TIMEOUT_NANOS);
+      requestNanos = servedNanos;
       durableIndex = reply.durableIndex();
       search.setSources(reply.sources());
       if (source.isEmpty()) {

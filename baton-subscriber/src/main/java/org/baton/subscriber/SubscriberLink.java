@@ -27,7 +27,12 @@ public interface SubscriberLink {
   }
 
   /** Takes over {@code frame}. */
-  void send(ByteBuf frame);
+  default void send(ByteBuf frame) {
+    send(frame, () -> {});
+  }
+
+  /** Also runs {@code onSent}, after this call, once the link no longer holds {@code frame}. */
+  void send(ByteBuf frame, Runnable onSent);
 
   void close();
 }

@@ -7,19 +7,19 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.api.SubscriptionException;
 import org.baton.api.SubscriptionException.Reason;
+import org.baton.core.member.history.EntryBatch;
 import org.baton.core.member.history.GapReport;
 import org.baton.core.member.history.HistoryCursor;
 import org.baton.core.member.history.HistoryExtent;
@@ -28,7 +28,6 @@ import org.baton.core.member.history.RetainedHistory;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.text.PlainTextLogger;
-import org.baton.core.timing.TimingConfig;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.subscriber.SubscriptionMessage.Entries;
 import org.baton.subscriber.SubscriptionMessage.Failure;
@@ -65,13 +64,11 @@ public final class SubscriberServer {
   private final Peer self;
   private final HistoryFeed feed;
   private final Scheduler scheduler;
-  private final Executor diskExecutor;
   private final ByteBufAllocator allocator;
   private final List<Session> sessions = new CopyOnWriteArrayList<>();
-  private final Queue<Runnable> diskReads = new ArrayDeque<>();
+  private final DiskReadQueue diskReads;
   private final AtomicLong memoryByteCount = new AtomicLong();
   private final AtomicLong diskByteCount = new AtomicLong();
-  private boolean isReadingDisk;
   private @Nullable GroupState sourcesState;
   private Sources sources = NO_SOURCES;
 
@@ -84,7 +81,7 @@ public final class SubscriberServer {
     this.self = self;
     this.feed = feed;
     this.scheduler = scheduler;
-    this.diskExecutor = diskExecutor;
+    diskReads = new DiskReadQueue(scheduler, diskExecutor);
     this.allocator = allocator;
   }
 
@@ -100,7 +97,7 @@ public final class SubscriberServer {
     for (Session session : sessions) {
       Fetch fetch = session.lastFetch;
       if (fetch != null && session.isServed) {
-        lags.merge(fetch.name(), Math.max(durableIndex - fetch.consumedIndex(), 0), Math::max);
+        lags.merge(fetch.name(), Math.max(durableIndex - session.consumedIndex, 0), Math::max);
       }
     }
     return lags;
@@ -145,24 +142,6 @@ public final class SubscriberServer {
     }
   }
 
-  /** The reads take turns, for at most half of the time. That leaves the disk to the syncs. */
-  private void startNextRead() {
-    Runnable read = diskReads.poll();
-    isReadingDisk = read != null;
-    if (read != null) {
-      diskExecutor.execute(
-          () -> {
-            long startNanos = scheduler.nanoTime();
-            read.run();
-            // A read that spanned a pause of this process does not double that pause.
-            long idleNanos =
-                Math.min(
-                    scheduler.nanoTime() - startNanos, TimingConfig.DEFAULT.getStallTimeoutNanos());
-            scheduler.schedule(idleNanos, this::startNextRead);
-          });
-    }
-  }
-
   private final class Session implements SubscriberLink.Listener {
     private @Nullable SubscriberLink link;
     private volatile @Nullable Fetch lastFetch;
@@ -177,6 +156,14 @@ public final class SubscriberServer {
     /** The barrier that the current request waits for, or 0. */
     private long barrierSequence;
 
+    /** What follows the last reply, if that had the type {@link Entries}. */
+    private @Nullable HistoryCursor nextCursor;
+
+    /** The requests with {@link Fetch#continuesReply} that have not started. */
+    private int continuationCount;
+
+    private boolean isSending;
+    private volatile long consumedIndex;
     private long lingerEndNanos = scheduler.nanoTime();
 
     @Override
@@ -189,17 +176,42 @@ public final class SubscriberServer {
 
     @Override
     public void onFrame(ByteBuf frame) {
+      Fetch fetch;
       try {
-        if (!(SubscriptionMessage.readFrom(frame) instanceof Fetch fetch) || !isAnswered) {
-          throw new MalformedMessageException("expected one request at a time");
+        if (!(SubscriptionMessage.readFrom(frame) instanceof Fetch request)
+            || !(request.continuesReply()
+                ? lastFetch != null && continuationCount < FetchWindow.MAX_FETCH_COUNT
+                : isAnswered && continuationCount == 0)) {
+          throw new MalformedMessageException(
+              "expected one request at a time, and up to %d continuations"
+                  .formatted(FetchWindow.MAX_FETCH_COUNT));
         }
-        lastFetch = fetch;
-        isSearching = fetch.searchIndex() > 0;
+        fetch = request;
       } catch (MalformedMessageException e) {
         LOG.warn("{} disconnects a subscriber: {}", self, e.getMessage());
         closeLink();
         return;
       }
+      consumedIndex = fetch.consumedIndex();
+      if (fetch.continuesReply()) {
+        continuationCount++;
+        startContinuation();
+      } else {
+        startFetch(fetch);
+      }
+    }
+
+    /** It waits until the link has sent the last reply, so a stopped subscriber retains one. */
+    private void startContinuation() {
+      if (continuationCount > 0 && isAnswered && !isSending && nextCursor != null) {
+        continuationCount--;
+        startFetch(new Fetch(requireNonNull(lastFetch).name(), nextCursor, consumedIndex, 0, true));
+      }
+    }
+
+    private void startFetch(Fetch fetch) {
+      lastFetch = fetch;
+      isSearching = fetch.searchIndex() > 0;
       isAnswered = false;
       barrierSequence = 0;
       fetchNanos = scheduler.nanoTime();
@@ -256,7 +268,7 @@ public final class SubscriberServer {
               new Failure(sources, e.getReason(), e.getIndex(), e.getDetail(), GapReport.EMPTY),
               head);
         }
-      } catch (IOException | RuntimeException e) {
+      } catch (RuntimeException e) {
         sendUnavailable(e.toString());
       }
     }
@@ -276,19 +288,16 @@ public final class SubscriberServer {
       return state.durability().get();
     }
 
-    private void serveRange(HistoryCursor cursor, HistoryCursor.Range range, HistoryFeed.Head head)
-        throws IOException {
+    private void serveRange(
+        HistoryCursor cursor, HistoryCursor.Range range, HistoryFeed.Head head) {
       boolean isArchiving = head.state().isArchiving(self.id());
       if (isArchiving) {
         feed.keepRecentEntries();
       }
-      var reply = new Entries(sources, range, head.end().lastIndex());
+      var reply = new Entries(sources, range, head.end().lastIndex(), true);
       if (!range.isEmpty()) {
-        List<ByteBuf> batch = feed.retainRecentEntries(range, MAX_BATCH_BYTES);
-        if (batch.isEmpty()) {
-          enqueueRead(head, () -> readFromDisk(reply, head));
-        } else {
-          sendEntries(reply, batch, memoryByteCount);
+        if (!trySendFromMemory(reply)) {
+          enqueueRead(head, () -> readFromDisk(reply, head), () -> trySendFromMemory(reply));
         }
       } else if (!isArchiving || (!head.isCurrent() && barrierSequence == 0)) {
         // A barrier may need several slow syncs, so only the subscriber's timeout ends its wait.
@@ -301,6 +310,14 @@ public final class SubscriberServer {
       } else {
         sendReply(reply, List.of());
       }
+    }
+
+    private boolean trySendFromMemory(Entries reply) {
+      List<ByteBuf> batch = feed.retainRecentEntries(reply.range(), MAX_BATCH_BYTES);
+      if (!batch.isEmpty()) {
+        sendEntries(reply, batch, memoryByteCount);
+      }
+      return !batch.isEmpty();
     }
 
     /** This member's end may lag behind the group's. The first call requests the barrier. */
@@ -328,9 +345,14 @@ public final class SubscriberServer {
       }
     }
 
-    /** Runs {@code read} on the disk's executor. */
     private void enqueueRead(HistoryFeed.Head head, DiskRead read) {
-      diskReads.add(
+      enqueueRead(head, read, () -> false);
+    }
+
+    /** Runs {@code read} on the disk's executor. See {@link DiskReadQueue.Read}. */
+    private void enqueueRead(
+        HistoryFeed.Head head, DiskRead read, BooleanSupplier tryServeFromMemory) {
+      Runnable task =
           () -> {
             try {
               if (!closed) {
@@ -339,10 +361,10 @@ public final class SubscriberServer {
             } catch (IOException | RuntimeException | OutOfMemoryError e) {
               scheduler.schedule(0, () -> sendReadFailure(e, head));
             }
-          });
-      if (!isReadingDisk) {
-        startNextRead();
-      }
+          };
+      long index = requireNonNull(lastFetch).cursor().position().index();
+      diskReads.addRead(
+          new DiskReadQueue.Read(index, head.end().lastIndex(), task, tryServeFromMemory));
     }
 
     /** The group replaces an archive whose disk fails, but waits for no former one's repair. */
@@ -418,7 +440,7 @@ public final class SubscriberServer {
     private void sendEntries(Entries reply, List<ByteBuf> batch, AtomicLong counter) {
       long byteCount = batch.stream().mapToLong(ByteBuf::readableBytes).sum();
       counter.addAndGet(byteCount);
-      if (byteCount < MAX_BATCH_BYTES) {
+      if (EntryBatch.peekEnd(batch.getFirst()).slotIndex() == reply.range().lastSlot()) {
         lingerEndNanos = scheduler.nanoTime() + LINGER_NANOS;
       }
       sendReply(reply, batch);
@@ -447,9 +469,23 @@ public final class SubscriberServer {
         batch.forEach(ByteBuf::release);
         return;
       }
+      nextCursor = null;
+      if (reply instanceof Entries entries) {
+        HistoryCursor.Range range = entries.range();
+        nextCursor =
+            batch.isEmpty()
+                ? range.cursor()
+                : range.advanceTo(EntryBatch.peekEnd(batch.getFirst()));
+      }
+      isSending = true;
       List<ByteBuf> parts = new ArrayList<>(batch);
       parts.addFirst(reply.encode());
-      link.send(Unpooled.wrappedBuffer(parts.toArray(ByteBuf[]::new)));
+      link.send(
+          Unpooled.wrappedBuffer(parts.toArray(ByteBuf[]::new)),
+          () -> {
+            isSending = false;
+            startContinuation();
+          });
     }
   }
 }

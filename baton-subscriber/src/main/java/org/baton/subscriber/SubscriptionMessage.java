@@ -14,7 +14,7 @@ import org.baton.spi.codec.Since;
 
 /**
  * The start of each frame of a subscription: a 32-bit length, then the {@link Codec} encoding. A
- * subscriber sends one {@link Fetch} at a time, which has all that a member needs to answer it.
+ * member answers each {@link Fetch}, in order. The first has all that it needs for that.
  */
 @Since(2)
 public sealed interface SubscriptionMessage {
@@ -26,8 +26,16 @@ public sealed interface SubscriptionMessage {
    * @param searchIndex 0, or the index from which the archives are known to have every message. A
    *     member then continues the cursor only if it has all earlier ones. Otherwise it answers
    *     {@code HISTORY_TRIMMED}, with the index down to which it extends that range
+   * @param continuesReply the end of the previous reply replaces {@code cursor}, so this request
+   *     need not wait for that reply. It requires {@link Entries#acceptsContinuations}, and gets no
+   *     answer after any other reply
    */
-  record Fetch(String name, HistoryCursor cursor, long consumedIndex, @Since(3) long searchIndex)
+  record Fetch(
+      String name,
+      HistoryCursor cursor,
+      long consumedIndex,
+      @Since(3) long searchIndex,
+      @Since(3) boolean continuesReply)
       implements SubscriptionMessage {
     public Fetch {
       SubscriberConfig.checkName(name);
@@ -38,7 +46,11 @@ public sealed interface SubscriptionMessage {
   record Sources(List<String> archives, List<String> formerArchives) {}
 
   /** Any further bytes of the frame are a batch of the entries of {@code range}. */
-  record Entries(Sources sources, HistoryCursor.Range range, long durableIndex)
+  record Entries(
+      Sources sources,
+      HistoryCursor.Range range,
+      long durableIndex,
+      @Since(3) boolean acceptsContinuations)
       implements SubscriptionMessage {}
 
   /**

@@ -171,8 +171,17 @@ public final class SubscriberLoop implements Scheduler, AutoCloseable {
     }
 
     @Override
-    public void send(ByteBuf frame) {
-      channel.writeAndFlush(FrameEncoder.wrapFrame(frame, hasChecksums), channel.voidPromise());
+    public void send(ByteBuf frame, Runnable onSent) {
+      channel
+          .writeAndFlush(FrameEncoder.wrapFrame(frame, hasChecksums))
+          .addListener(
+              result -> {
+                if (result.isSuccess()) {
+                  channel.eventLoop().execute(onSent);
+                } else {
+                  channel.pipeline().fireExceptionCaught(result.cause());
+                }
+              });
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -97,11 +98,12 @@ final class SubscriberNetwork {
     return extraDelayNanos + random.nextNanos(0.05, 5);
   }
 
-  /** One direction of a connection, which has one frame in flight at most. */
+  /** One direction of a connection. Its frames arrive in order, whatever their delays. */
   private final class Direction implements SubscriberLink {
     private final Scheduler receiverThread;
     private final Listener receiver;
     private final LongSupplier resumeNanos;
+    private final ArrayDeque<byte[]> frames = new ArrayDeque<>();
     private Direction reverse = this;
     private boolean closed;
 
@@ -112,8 +114,8 @@ final class SubscriberNetwork {
     }
 
     @Override
-    public void send(ByteBuf frame) {
-      byte[] bytes = ByteBufUtil.getBytes(frame);
+    public void send(ByteBuf frame, Runnable onSent) {
+      frames.add(ByteBufUtil.getBytes(frame));
       frame.release();
       if (random.nextBoolean(RESET_RATE)) {
         close();
@@ -123,9 +125,10 @@ final class SubscriberNetwork {
           stopNanos + drawDelayNanos(),
           () -> {
             if (!closed) {
-              receiver.onFrame(Unpooled.wrappedBuffer(bytes));
+              receiver.onFrame(Unpooled.wrappedBuffer(frames.remove()));
             }
           });
+      reverse.receiverThread.schedule(0, onSent);
     }
 
     @Override

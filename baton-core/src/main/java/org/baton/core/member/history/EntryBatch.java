@@ -19,6 +19,11 @@ import org.baton.core.storage.segment.FileCopy;
 
 /** A source's reply with one or more consecutive entries. One thread at a time uses it. */
 public final class EntryBatch implements Closeable {
+  private static final int POSITION_BYTES = 2 * Long.BYTES;
+  private static final int START_OFFSET = 1;
+  private static final int END_OFFSET = START_OFFSET + POSITION_BYTES;
+  private static final int HEADER_BYTES = END_OFFSET + POSITION_BYTES + Integer.BYTES;
+
   private final DataInputStream input;
   private final ArchivePosition start;
   private final ArchivePosition end;
@@ -83,6 +88,38 @@ public final class EntryBatch implements Closeable {
     bytes.writeLong(position.slotIndex()).writeLong(position.lastIndex()).writeInt(blocks.size());
     blocks.forEach(block -> bytes.writeInt(block.remaining()).writeBytes(block));
     return bytes.writeInt(payload.remaining()).writeBytes(payload);
+  }
+
+  /** {@code reply} starts with the result of {@link #writeHeader}, at index 0. */
+  static ArchivePosition peekStart(ByteBuf reply) {
+    return peekPosition(reply, START_OFFSET);
+  }
+
+  /** Like {@link #peekStart}. */
+  public static ArchivePosition peekEnd(ByteBuf reply) {
+    return peekPosition(reply, END_OFFSET);
+  }
+
+  /** Returns the entries of {@code reply} from {@code start}, and writes their {@code header}. */
+  static ByteBuf sliceEntries(ByteBuf reply, HistoryStart start, ByteBuf header) {
+    int previousOffset = START_OFFSET;
+    int offset = HEADER_BYTES;
+    while (start.skips(peekPosition(reply, offset))) {
+      previousOffset = offset;
+      int blockCount = reply.getInt(offset + POSITION_BYTES);
+      offset += POSITION_BYTES + Integer.BYTES;
+      // The payload follows the blocks.
+      for (int index = 0; index <= blockCount; index++) {
+        offset += Integer.BYTES + reply.getInt(offset);
+      }
+    }
+    header.writeBytes(reply, 0, HEADER_BYTES);
+    header.setBytes(START_OFFSET, reply, previousOffset, POSITION_BYTES);
+    return reply.slice(offset, reply.writerIndex() - offset);
+  }
+
+  private static ArchivePosition peekPosition(ByteBuf bytes, int offset) {
+    return new ArchivePosition(bytes.getLong(offset), bytes.getLong(offset + Long.BYTES));
   }
 
   ArchivePosition getStart() {

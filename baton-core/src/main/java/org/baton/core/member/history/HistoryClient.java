@@ -34,7 +34,7 @@ final class HistoryClient {
     void onReply(InputStream reply, Timing timing) throws IOException;
   }
 
-  /** A download, which has spent its first {@code queuedNanos} in the queue of its source. */
+  /** A download, which has spent {@code queuedNanos} in the queue of its source. */
   record Timing(Peer source, long startNanos, long queuedNanos, long endNanos) {
     long durationNanos() {
       return Math.max(endNanos - startNanos - queuedNanos, queuedNanos / WAIT_DIVISOR);
@@ -71,8 +71,11 @@ final class HistoryClient {
     final Peer source;
     final long startNanos;
 
-    /** When the source last reported on its queue, which is at the latest the attempt's turn. */
-    long turnNanos;
+    /** When the source last reported on its queue, or Long.MAX_VALUE before the first report. */
+    long reportNanos = Long.MAX_VALUE;
+
+    /** From the first report to the last, which is at the latest the attempt's turn. */
+    long queuedNanos;
 
     /** The attempt stays in its source's queue, whatever its position. */
     boolean isCommitted;
@@ -81,7 +84,6 @@ final class HistoryClient {
       this.call = call;
       this.source = source;
       startNanos = nowNanos;
-      turnNanos = nowNanos;
     }
   }
 
@@ -217,9 +219,11 @@ final class HistoryClient {
     }
     if (attempt.isCommitted) {
       long nowNanos = clock.getNanos();
-      queuedNanos += nowNanos - Math.max(attempt.turnNanos, queuedEndNanos);
+      long sinceNanos = Math.min(attempt.reportNanos, nowNanos);
+      attempt.queuedNanos += nowNanos - sinceNanos;
+      attempt.reportNanos = nowNanos;
+      queuedNanos += nowNanos - Math.max(sinceNanos, queuedEndNanos);
       queuedEndNanos = nowNanos;
-      attempt.turnNanos = nowNanos;
     }
     return true;
   }
@@ -231,9 +235,9 @@ final class HistoryClient {
         onFailure(attempt, "the source does not retain it", true);
         return;
       }
-      long waitNanos = attempt.turnNanos - attempt.startNanos;
       attempt.call.handler.onReply(
-          reply, new Timing(attempt.source, attempt.startNanos, waitNanos, clock.getNanos()));
+          reply,
+          new Timing(attempt.source, attempt.startNanos, attempt.queuedNanos, clock.getNanos()));
     } catch (IOException e) {
       try (reply) {
         throw e;

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A member's durable history, for the threads that serve its subscribers. While it has any, it
- * keeps the latest entries in memory, so that those who are current need no disk. Thread-safe.
+ * keeps the latest entries in memory, so that those who are current need no disk. The others share
+ * its latest reads. Thread-safe.
  */
 public final class HistoryFeed {
   private static final long MAX_RECENT_BYTES = 32 << 20;
@@ -50,6 +52,7 @@ public final class HistoryFeed {
   private final BarrierSequence barrierSequences;
   private final Deque<Barrier> pendingBarriers = new ArrayDeque<>();
   private final KeptEntries recentEntries = new KeptEntries();
+  private final RecentReads recentReads = new RecentReads();
   private volatile @Nullable HistoryStore diskStore;
   private @Nullable GroupState state;
   private @Nullable ArchivePosition end;
@@ -79,6 +82,7 @@ public final class HistoryFeed {
   /** Takes each durable slot. */
   public synchronized void append(ArchivePosition previous, LogEntry entry) {
     durableNanos = local.platform().nanoTime();
+    recentReads.removeExpiredReads(durableNanos);
     if (state != null) {
       // The archive members also change in slots that make no state final.
       state = entry.state();
@@ -177,8 +181,7 @@ public final class HistoryFeed {
    * Returns the parts of an {@link EntryBatch}, or none if its first entry is not in memory. The
    * caller releases them.
    */
-  public List<ByteBuf> retainRecentEntries(HistoryCursor.Range range, int maxBytes)
-      throws IOException {
+  public List<ByteBuf> retainRecentEntries(HistoryCursor.Range range, int maxBytes) {
     List<KeptEntries.Entry> entries;
     synchronized (this) {
       boolean isOwnGeneration =
@@ -186,23 +189,41 @@ public final class HistoryFeed {
               && state.durability().orElseThrow().identifyGeneration().equals(range.generation());
       entries =
           isOwnGeneration ? recentEntries.retainEntries(createRequest(range, maxBytes)) : List.of();
-    }
-    if (entries.isEmpty()) {
-      return List.of();
+      if (entries.isEmpty()) {
+        return recentReads.retainReply(range);
+      }
     }
     ByteBuf header = Unpooled.buffer();
-    KeptEntries.writeHeader(entries, new DataOutputStream(new ByteBufOutputStream(header)));
+    try {
+      KeptEntries.writeHeader(entries, new DataOutputStream(new ByteBufOutputStream(header)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return Stream.concat(Stream.of(header), entries.stream().map(it -> it.bytes().duplicate()))
         .toList();
   }
 
-  /** Writes an {@link EntryBatch}, or returns false if the disk lacks its first entry. Blocks. */
+  /**
+   * Writes an {@link EntryBatch} to the empty {@code output}, whose content must not change later.
+   * Returns false if the disk lacks its first entry. Blocks.
+   */
   public boolean readEntries(HistoryCursor.Range range, int maxBytes, ByteBuf output)
       throws IOException {
     HistoryStore store = diskStore;
-    return store != null
-        && store.exportEntries(
-            createRequest(range, maxBytes), new DataOutputStream(new ByteBufOutputStream(output)));
+    if (store == null
+        || !store.exportEntries(
+            createRequest(range, maxBytes),
+            new DataOutputStream(new ByteBufOutputStream(output)))) {
+      return false;
+    }
+    synchronized (this) {
+      recentReads.addReply(
+          range.generation(),
+          output,
+          local.platform().nanoTime() + TIMING.getProbationNanos(),
+          closed ? 0 : Math.min(MAX_RECENT_BYTES, local.config().retentionBytes() / 4));
+    }
+    return true;
   }
 
   /** Returns what this member's directory has of the history of {@code current}. */
@@ -218,6 +239,7 @@ public final class HistoryFeed {
   /** Frees the memory for good. */
   synchronized void close() {
     closed = true;
+    recentReads.clear();
     recentEntries.trimTo(0);
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.core.platform.Platform;
@@ -88,7 +89,6 @@ final class HistoryPipeline {
 
   private List<Peer> sources = List.of();
   private @Nullable GroupState state;
-  private @Nullable Peer sourceBeforeTrial;
   private @Nullable Callbacks callbacks;
   private Generation generation = HistoryReader.MEMORY_ONLY;
 
@@ -304,22 +304,24 @@ final class HistoryPipeline {
     rangeCount = (int) Math.min(MIN_RANGE_COUNT + extraCount, MAX_RANGE_COUNT);
   }
 
+  private List<Peer> listPreferredSources() {
+    return state == null
+        ? List.of()
+        : sources.stream().filter(HistorySources.matchPreferred(state)).toList();
+  }
+
   private void compareSources(Request request, int byteCount, HistoryClient.Timing timing) {
     // A doubled batch may take twice the target without showing that its source is slow.
     int slowFactor = request.message.maxBytes() > MIN_BATCH_BYTES ? 2 : 1;
-    SourceComparison.Verdict verdict =
-        comparison.recordReply(timing.source(), byteCount, timing.startNanos(), timing.endNanos());
-    if (verdict == SourceComparison.Verdict.RETURN && sourceBeforeTrial != null) {
-      client.selectSource(sourceBeforeTrial);
-    } else if (verdict == SourceComparison.Verdict.TRY_ANOTHER && state != null) {
-      sourceBeforeTrial = timing.source();
-      List<Peer> others =
-          sources.stream()
-              .filter(HistorySources.matchPreferred(state).and(it -> !it.equals(timing.source())))
-              .toList();
-      if (!others.isEmpty()) {
-        client.selectSource(others.get(platform.getRandom().nextInt(others.size())));
-      }
+    Optional<Peer> next =
+        comparison.recordReply(
+            timing.source(),
+            byteCount,
+            timing.startNanos(),
+            timing.endNanos(),
+            this::listPreferredSources);
+    if (next.isPresent()) {
+      client.selectSource(next.get());
     } else if (timing.durationNanos() > slowFactor * TARGET_BATCH_NANOS) {
       client.selectNextSource();
     }

@@ -2,15 +2,18 @@ package org.baton.core.member.history;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.baton.core.timing.Backoff;
 import org.baton.core.timing.TimingConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a reader that its source limits when to try another one, and whether to stay there. The
- * trials have random times, so that the readers of one source do not all move. Each trial that
- * gains nothing doubles the time until the next.
+ * Moves a reader to another source for a trial while its own limits it, and back unless that was
+ * faster. The trials have random times, so that the readers of one source do not all move. Each
+ * trial that gains nothing doubles the time until the next.
  *
  * @param <S> identifies a source
  */
@@ -27,14 +30,6 @@ public final class SourceComparison<S> {
   /** A reader stays at the source of a trial if that has this multiple of the previous rate. */
   private static final double MIN_GAIN = 1.25;
 
-  /** Where the reader sends its next requests. */
-  public enum Verdict {
-    STAY,
-    TRY_ANOTHER,
-    /** To the source of the last {@link #TRY_ANOTHER}. */
-    RETURN
-  }
-
   private record Baseline<S>(S source, double bytesPerNano) {}
 
   private final RandomGenerator random;
@@ -49,6 +44,9 @@ public final class SourceComparison<S> {
   private long busyNanos;
   private long periodBytes;
 
+  /** Starts at random, and then selects each candidate in turn. */
+  private int trialIndex;
+
   /** The time that sources must yet limit the reader before the next trial. */
   private long trialDelayNanos;
 
@@ -56,8 +54,12 @@ public final class SourceComparison<S> {
     this.random = random;
   }
 
-  /** Takes each reply of the current source. Requests may overlap. */
-  public Verdict recordReply(S source, long byteCount, long requestNanos, long nowNanos) {
+  /**
+   * Takes each reply of the current source. Requests may overlap. Returns the source to move to,
+   * which for a trial is one of {@code candidates}.
+   */
+  public Optional<S> recordReply(
+      S source, long byteCount, long requestNanos, long nowNanos, Supplier<List<S>> candidates) {
     long previousNanos = replyNanos;
     replyNanos = nowNanos;
     if (measuredSource == null || requestNanos - previousNanos > PERIOD_NANOS) {
@@ -65,15 +67,17 @@ public final class SourceComparison<S> {
     } else if (source.equals(measuredSource)) {
       periodBytes += byteCount;
       busyNanos += Math.min(nowNanos - requestNanos, nowNanos - previousNanos);
-      return nowNanos - periodStartNanos < PERIOD_NANOS ? Verdict.STAY : endPeriod(source);
+      return nowNanos - periodStartNanos < PERIOD_NANOS
+          ? Optional.empty()
+          : endPeriod(source, candidates);
     }
     // A first reply includes a handshake, and the source's search for the position.
     measuredSource = source;
     startPeriod();
-    return Verdict.STAY;
+    return Optional.empty();
   }
 
-  private Verdict endPeriod(S source) {
+  private Optional<S> endPeriod(S source, Supplier<List<S>> candidates) {
     boolean isLimited = busyNanos >= MIN_BUSY_FRACTION * (replyNanos - periodStartNanos);
     double bytesPerNano = (double) periodBytes / Math.max(busyNanos, 1);
     trialDelayNanos -= isLimited ? busyNanos : 0;
@@ -82,16 +86,20 @@ public final class SourceComparison<S> {
     baseline = null;
     if (previous != null && !previous.source().equals(source)) {
       if (isLimited && bytesPerNano < MIN_GAIN * previous.bytesPerNano()) {
-        return Verdict.RETURN;
+        return Optional.of(previous.source());
       }
       backoff.reset();
       trialDelayNanos = MIN_TRIAL_DELAY_NANOS;
     } else if (isLimited && trialDelayNanos <= 0 && random.nextBoolean()) {
       baseline = new Baseline<>(source, bytesPerNano);
       trialDelayNanos = backoff.recordAttempt(2 * MIN_TRIAL_DELAY_NANOS);
-      return Verdict.TRY_ANOTHER;
+      trialIndex = trialIndex == 0 ? random.nextInt(1, 1 << 16) : trialIndex + 1;
+      List<S> others = candidates.get().stream().filter(it -> !it.equals(source)).toList();
+      if (!others.isEmpty()) {
+        return Optional.of(others.get(trialIndex % others.size()));
+      }
     }
-    return Verdict.STAY;
+    return Optional.empty();
   }
 
   private void startPeriod() {
