@@ -259,6 +259,23 @@ class SkipTest {
         });
   }
 
+  /** Each query takes a second to be answered, and several more follow it meanwhile. */
+  @Test
+  void nodeIgnoresTheAnswersToQueriesFromBeforeItsSkip() {
+    runScript(
+        createSettings(5, 1, true),
+        cluster -> {
+          SimulatedMember laggard = selectLaggard(cluster);
+          dropBlocks(cluster, laggard);
+          cluster.getFaults().delay(laggard, Duration.ofMillis(500), Duration.ofSeconds(6));
+
+          awaitCondition(cluster, () -> cluster.sumCounter("node_skips") > 0, TIMEOUT);
+          cluster.runFor(Duration.ofMillis(230));
+
+          assertThat(cluster.sumCounter("node_skips")).isOne();
+        });
+  }
+
   private static void runScript(ClusterSettings settings, Consumer<Cluster> script) {
     var outcome =
         Scripts.assertPasses(

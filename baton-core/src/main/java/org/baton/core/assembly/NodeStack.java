@@ -25,6 +25,7 @@ import org.baton.core.node.order.EndorserModule;
 import org.baton.core.node.relay.RelayModule;
 import org.baton.core.node.skip.ReplicatedModules;
 import org.baton.core.node.skip.SkipModule;
+import org.baton.core.node.stream.DecompressionPolicy;
 import org.baton.core.node.stream.NodeLog;
 import org.baton.core.node.stream.NodeMembersModule;
 import org.baton.core.node.stream.StreamPublisher;
@@ -157,7 +158,10 @@ public final class NodeStack {
               var durability = new DurabilityModule(context);
               context.subscribe(Group.SERVICE, new UndurableLimit(context));
               var modules = new ReplicatedModules(store, replicatedLog, delivery, durability);
-              return new SkipModule(context, local, modules, log::getUsableBytes);
+              var module = new SkipModule(context, local, modules, log::getUsableBytes);
+              context.subscribe(
+                  Group.SERVICE, new DecompressionPolicy(context, log, module::estimateLagNanos));
+              return module;
             });
     stack.install(
         FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));

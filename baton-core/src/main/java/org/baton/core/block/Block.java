@@ -188,7 +188,7 @@ public final class Block {
   }
 
   /** Tells whether a result of {@link #sliceBytes} is compressed, without verifying it. */
-  static boolean peekIsCompressed(ByteBuffer bytes) {
+  public static boolean peekIsCompressed(ByteBuffer bytes) {
     return bytes.getShort(bytes.position() + COMPRESSION_OFFSET) != Compression.NONE.ordinal();
   }
 
@@ -237,7 +237,10 @@ public final class Block {
     return block;
   }
 
-  /** Presents what {@link #writeShared} wrote, for as long as {@code bytes} stay intact. */
+  /**
+   * Presents what {@link #writeShared} or {@link #writeCompact} wrote, for as long as {@code bytes}
+   * stay intact.
+   */
   public static Block borrow(ByteBuffer bytes, ByteBufAllocator copyAllocator) {
     Block block = adopt(Unpooled.wrappedBuffer(bytes));
     block.copyAllocator = copyAllocator;
@@ -260,6 +263,15 @@ public final class Block {
       target.put(uncompressed.limit(), view, 0, getByteCount());
     }
     target.putInt(target.limit() - Integer.BYTES, uncompressed.limit());
+  }
+
+  /** Like {@link #writeShared}, with this block as it is in place of the uncompressed one. */
+  public void writeCompact(ByteBuffer target) {
+    target.put(0, view, 0, getByteCount()).putInt(getByteCount(), getByteCount());
+  }
+
+  public int getCompactByteCount() {
+    return getByteCount() + Integer.BYTES;
   }
 
   private void writeUncompressed(ByteBuffer target) {
@@ -323,7 +335,9 @@ public final class Block {
   /** Returns the uncompressed messages in a new buffer. */
   ByteBuf decompressMessages() {
     int byteCount = getMessageBytes();
-    ByteBuf messages = bytes.alloc().buffer(byteCount, byteCount);
+    ByteBufAllocator allocator = Objects.requireNonNullElse(copyAllocator, bytes.alloc());
+    // A decompressor needs two buffers of one kind.
+    ByteBuf messages = (view.isDirect() ? allocator : HEAP_ALLOCATOR).buffer(byteCount, byteCount);
     try {
       Compressors.decompress(compression, sliceMessages(), messages.nioBuffer(0, byteCount));
       return messages.writerIndex(byteCount).retain();

@@ -16,6 +16,8 @@ final class Layout {
   static final int CACHE_REFUSED_SLOT = CACHE_END_PAGE + 1;
   static final int SPOOL_FIRST_ID = CACHE_END_PAGE + 2;
   static final int SPOOL_END_ID = CACHE_END_PAGE + 3;
+  static final int SPOOL_SETTLED_SLOT = CACHE_END_PAGE + 4;
+  static final int IS_LAGGING = CACHE_END_PAGE + 5;
   static final int CACHE_BATCHES = 4 * CACHE_LINE_WORDS;
   static final int CACHE_BATCH_COUNT = 128;
   static final int CACHE_BATCH_WORDS = 3;

@@ -282,6 +282,17 @@ public final class NodeMemory implements AutoCloseable {
     setOwnWord(Layout.RESUME_POSITION, position);
   }
 
+  /** The delegate tells whether no member of the node is anywhere near the group's position. */
+  public void setLagging(boolean isLagging) {
+    if (isLagging != isLagging()) {
+      region.setWord(Layout.IS_LAGGING, isLagging ? 1 : 0);
+    }
+  }
+
+  public boolean isLagging() {
+    return region.getWord(Layout.IS_LAGGING) != 0;
+  }
+
   /** Replaces this member's report, of at most {@link #MAX_REPORT_BYTES}. */
   public synchronized void publishReport(byte[] report) {
     if (!closed) {

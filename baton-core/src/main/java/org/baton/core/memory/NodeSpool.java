@@ -53,6 +53,18 @@ public final class NodeSpool {
     return batches;
   }
 
+  /** Returns an archived slot up to which no further batch will be added, or 0. */
+  public long getSettledSlot() {
+    return region.getWord(Layout.SPOOL_SETTLED_SLOT);
+  }
+
+  /** A deposed writer may lower the value until its successor's next call. */
+  public void raiseSettledSlot(long slotIndex) {
+    if (slotIndex > getSettledSlot()) {
+      region.setWord(Layout.SPOOL_SETTLED_SLOT, slotIndex);
+    }
+  }
+
   /** Tells whether the files are still below their limit. Blocks. */
   public boolean hasSpace() throws IOException {
     long usedBytes = listBatchesAfter(0).stream().mapToLong(Batch::byteCount).sum();

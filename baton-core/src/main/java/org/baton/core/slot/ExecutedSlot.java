@@ -149,6 +149,11 @@ public final class ExecutedSlot {
     return packedRuns != null;
   }
 
+  /** Tells whether the node's log has a block of this pinned slot only in compressed form. */
+  public boolean isCompressedInNodeLog() {
+    return packedRuns != null && packedRuns.hasCompressedBlock();
+  }
+
   /** Tells whether the archives store the group's state with this slot. */
   public boolean archivesState() {
     return archivesState;
@@ -244,7 +249,7 @@ public final class ExecutedSlot {
    */
   public void deliverTo(Application application, MessagePosition origin, BlockReader reader) {
     eventsBefore.forEach(event -> event.deliverTo(application));
-    if (packedRuns == null) {
+    if (packedRuns == null || packedRuns.hasCompressedBlock()) {
       deliverRuns(getRuns(), firstIndex, lastIndex, timeMicros, origin, application, reader);
     } else {
       packedRuns.deliverTo(

@@ -103,6 +103,16 @@ public final class PackedRuns {
     }
   }
 
+  boolean hasCompressedBlock() {
+    for (ByteBuffer block : blockRecords) {
+      if (Block.peekIsCompressed(block)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Requires that no block is compressed. */
   void deliverTo(MessageCursor cursor) {
     ByteBuffer[] blocks = new ByteBuffer[blockRecords.length];
     for (int index = 0; index < blocks.length; index++) {

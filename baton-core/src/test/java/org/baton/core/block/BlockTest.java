@@ -102,6 +102,29 @@ class BlockTest {
     assertThat(entry.refCnt()).isZero();
   }
 
+  /** A member maps its node's log read-only, and the simulator has it on the heap. */
+  @ParameterizedTest
+  @CsvSource({"LZ4, true", "LZ4, false", "ZSTD, true", "ZSTD, false"})
+  void compactRecordIsReadableInPlace(Compression compression, boolean isMapped) {
+    Block plain = wrap(1, 1, "a".repeat(4000));
+    Block sent =
+        new CompressionPolicy(compression, ALLOCATOR).compressIfSmaller(plain.retainSmallestForm());
+    int byteCount = sent.getCompactByteCount();
+    ByteBuffer memory =
+        isMapped ? ByteBuffer.allocateDirect(byteCount) : ByteBuffer.allocate(byteCount);
+    sent.writeCompact(memory);
+
+    Block borrowed =
+        Block.borrow(
+            isMapped ? memory.asReadOnlyBuffer() : memory, new UnpooledByteBufAllocator(true));
+
+    assertThat(Block.peekIsCompressed(memory)).isTrue();
+    assertThat(borrowed.sliceSmallestForm()).isEqualTo(sent.sliceBytes());
+    try (var reader = new BlockReader()) {
+      assertThat(reader.readRun(borrowed, 0)).isEqualTo(plain.sliceMessages());
+    }
+  }
+
   @Test
   void compressedRunKeepsItsContentUnderANewId() {
     Block run =

@@ -41,6 +41,7 @@ public final class Simulation {
           "stream_gaps",
           "history_messages_fetched",
           "spool_bytes_read",
+          "node_log_compressed_blocks",
           "history_segments_copied");
 
   private final long seed;

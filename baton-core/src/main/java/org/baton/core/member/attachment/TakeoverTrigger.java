@@ -129,11 +129,19 @@ public final class TakeoverTrigger {
     long delayNanos = rank * TAKEOVER_DURATION_NANOS;
     long timeoutNanos = silenceNanos == Long.MAX_VALUE ? 0 : takeoverTimeoutNanos;
     if (runningTime.takeSample(nowNanos, intervalNanos) >= timeoutNanos + delayNanos
-        && silenceNanos >= (keepsStopping ? MIN_TERM_NANOS : backoffNanos) + delayNanos) {
+        && silenceNanos >= getMinSilenceNanos() + delayNanos) {
       takeoverHandler.accept(state.term());
       return POLL_INTERVAL_NANOS;
     }
     return intervalNanos;
+  }
+
+  /** A lagging node would lose the blocks that its delegate has queued, and gain no latency. */
+  private long getMinSilenceNanos() {
+    if (keepsStopping) {
+      return MIN_TERM_NANOS;
+    }
+    return memory.isLagging() ? MAX_BACKOFF_NANOS : backoffNanos;
   }
 
   private void updateBackoff(long latestTerm, long nowNanos) {

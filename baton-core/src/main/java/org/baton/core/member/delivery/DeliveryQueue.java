@@ -312,6 +312,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort, Checkpoint
       Termination termination, Runnable releaseBlocks, Runnable onFinished) {
     restoreStep = null;
     snapshotRequests.clear();
+    backlog.keepCompressedSlots();
     finalStep =
         () -> {
           Termination cause = selectCause(termination);

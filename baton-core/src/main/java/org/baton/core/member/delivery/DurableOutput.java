@@ -17,6 +17,7 @@ import org.baton.core.slot.NameTable;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.ShutdownPhase;
 import org.baton.core.storage.record.LogEntry;
 
 /**
@@ -125,6 +126,9 @@ public final class DurableOutput implements DurabilityGate.Output {
   void applyState(GroupState state) {
     sendQueue.getNames().setLevel(state.getLevel());
     sendQueue.setLacksSecondCopy(state.lacksSecondCopy());
+    if (state.shutdown() != ShutdownPhase.NONE) {
+      deliveryQueue.getBacklog().keepCompressedSlots();
+    }
   }
 
   void setArchiveMembers(List<ArchiveMember> members) {
@@ -148,6 +152,7 @@ public final class DurableOutput implements DurabilityGate.Output {
     slots.clear();
     skippedSlot = position.slotIndex();
     skippedArchivedSlot = archivedSlot;
+    spoolWriter.skipTo(archivedSlot);
     historyFeed.skipTo(
         new ArchivePosition(archivedSlot, position.lastIndex()), position.slotIndex());
     taps.forEach(tap -> tap.skipMessages(status.getOrderedIndex(), position.lastIndex()));

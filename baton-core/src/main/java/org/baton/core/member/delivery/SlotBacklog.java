@@ -39,6 +39,7 @@ public final class SlotBacklog implements CatchUpPort {
 
   private @Nullable CachedSlots cache;
   private boolean isCacheReadable;
+  private boolean dropsCompressedSlots = true;
   private Counters.Counter fetchedMessages = new Counters().register("");
   private Runnable onGapChanged = () -> {};
   private LongSupplier maxPrivateBytes = () -> Long.MAX_VALUE;
@@ -84,6 +85,11 @@ public final class SlotBacklog implements CatchUpPort {
 
   public synchronized void setMemory(SlotMemory newMemory) {
     memory = newMemory;
+  }
+
+  /** This member may be unable to read a new gap, so it decompresses the queued slots itself. */
+  synchronized void keepCompressedSlots() {
+    dropsCompressedSlots = false;
   }
 
   synchronized void addSlots(List<ExecutedSlot> slots) {
@@ -176,6 +182,12 @@ public final class SlotBacklog implements CatchUpPort {
     unpinSlot = slot.isInNodeLog() ? memory.tryPinSlot(slot) : retainBlocks(slot);
     if (unpinSlot == null) {
       dropSlots(slot.getSlotIndex());
+      return null;
+    }
+    if (dropsCompressedSlots && slot.isCompressedInNodeLog()) {
+      // The proxy decompresses it once for all members. The later slots are likely to be the same.
+      unpinSlot();
+      dropSlots(Long.MAX_VALUE);
       return null;
     }
     takenSlot = removeSlot().getSlotIndex();

@@ -38,6 +38,7 @@ final class GapFetcher {
   private final CatchUpPort backlog;
   private final HistoryReader reader;
   private final HistoryReader proxyReader;
+  private final SpoolReader spool;
   private final Supplier<NodeCache> cacheOpener;
   private final Consumer<Termination> terminator;
   private final Clock clock;
@@ -62,12 +63,17 @@ final class GapFetcher {
   private long progressNanos;
   private long bypassEndNanos;
 
+  // The last wait for the spool.
+  private long unsettledSlot = -1;
+  private long unsettledNanos;
+
   GapFetcher(
       ModuleContext context,
       LocalMember local,
       CatchUpPort backlog,
       Supplier<HistoryReader> readerFactory,
       EntryWorker worker,
+      SpoolReader spool,
       Supplier<NodeCache> cacheOpener,
       Consumer<Termination> terminator) {
     this.local = local;
@@ -75,11 +81,14 @@ final class GapFetcher {
     this.backlog = backlog;
     this.reader = readerFactory.get();
     this.proxyReader = readerFactory.get();
+    this.spool = spool;
     this.cacheOpener = cacheOpener;
     this.terminator = terminator;
     clock = context.require(Clock.SERVICE);
     timer = new Timer(context, this::resumeFetching);
     pollTimer = new Timer(context, this::fetchNextBatch);
+    reader.setSpool(spool);
+    proxyReader.setSpool(spool);
     proxyReader.disableDecompression();
     backlog.countFetchedMessages(local.counters().register("history_messages_fetched"));
   }
@@ -111,7 +120,7 @@ final class GapFetcher {
 
   /** Does nothing unless the backlog needs slots. */
   void fetchNextBatch() {
-    CatchUpPort.Gap gap = backlog.findGap().orElse(null);
+    CatchUpPort.Gap gap = backlog.findGap().map(this::omitUnsettledSlots).orElse(null);
     if (gap == null && sharedParts == null) {
       return;
     }
@@ -136,6 +145,28 @@ final class GapFetcher {
       }
     }
     shared.proxy.pollDemands(generation);
+  }
+
+  /**
+   * Ends {@code gap} before the slots that the delegate is about to write to the spool. Returns
+   * null while it has only those, but the whole gap if the delegate takes too long.
+   */
+  private CatchUpPort.@Nullable Gap omitUnsettledSlots(CatchUpPort.Gap gap) {
+    long afterSlot = gap.position().slotIndex();
+    long settledSlot =
+        generation.equals(HistoryReader.MEMORY_ONLY) ? Long.MAX_VALUE : spool.getSettledSlot();
+    if (afterSlot < settledSlot) {
+      return new CatchUpPort.Gap(gap.position(), Math.min(gap.lastSlot(), settledSlot));
+    }
+    if (unsettledSlot < settledSlot) {
+      unsettledSlot = settledSlot;
+      unsettledNanos = clock.getNanos();
+    }
+    if (clock.getNanos() - unsettledNanos > TIMING.getGracePeriodNanos()) {
+      return gap;
+    }
+    pollTimer.scheduleIfIdle(TIMING.getTickIntervalNanos());
+    return null;
   }
 
   private void pollCache(SharedParts shared, CatchUpPort.Gap gap, long nowNanos) {

@@ -97,7 +97,14 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
                 : Optional.of(local.platform().getBackgroundExecutor()));
     fetcher =
         new GapFetcher(
-            context, local, backlog, this::createGapReader, worker, node::openCache, terminator);
+            context,
+            local,
+            backlog,
+            this::createReader,
+            worker,
+            spool,
+            node::openCache,
+            terminator);
     keeperBackfill = new KeeperBackfill(context, memoryHistory, createReader(), worker);
     diskParts = retention.map(it -> createDiskParts(context, protocolExecutor, it));
     diskParts.ifPresent(it -> feed.setDiskStore(it.exporter()));
@@ -114,12 +121,6 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
         new HistoryReader(local, new HistoryClient(clock, transfer, Priority.FOREGROUND), worker);
     reader.setSources(sources);
     readers.add(reader);
-    return reader;
-  }
-
-  private HistoryReader createGapReader() {
-    HistoryReader reader = createReader();
-    reader.setSpool(spool);
     return reader;
   }
 

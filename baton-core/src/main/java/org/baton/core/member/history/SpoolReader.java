@@ -28,6 +28,11 @@ final class SpoolReader {
     readBytes = local.counters().register("spool_bytes_read");
   }
 
+  /** See {@link NodeSpool#getSettledSlot}. */
+  long getSettledSlot() {
+    return spoolSupplier.get().getSettledSlot();
+  }
+
   /** Returns the batch that has the first archived slot after {@code afterSlot}. */
   NodeSpool.@Nullable Batch findBatch(long afterSlot) {
     return streamBatches(afterSlot)

@@ -77,6 +77,9 @@ public final class SpoolWriter {
    */
   private boolean hasSeenArchivedSlot;
 
+  /** The last archived slot that this member has seen as the delegate. */
+  private long lastSlot;
+
   private boolean isTaskRunning;
   private boolean closed;
 
@@ -109,6 +112,14 @@ public final class SpoolWriter {
     hasSeenArchivedSlot |= entry.slot().isArchived();
   }
 
+  /** The stream omits the slots up to {@code archivedSlot}. */
+  public synchronized void skipTo(long archivedSlot) {
+    if (!closed && isDelegate.getAsBoolean()) {
+      lastSlot = archivedSlot;
+      pollMembers();
+    }
+  }
+
   /**
    * Frees what the members have consumed. Called about every 100 ms. A former delegate continues
    * until it has no pending entry, because its successor has only the later slots.
@@ -122,6 +133,9 @@ public final class SpoolWriter {
     while (!pendingEntries.isEmpty()
         && pendingEntries.element().position().slotIndex() <= consumedSlot) {
       removeOldestEntry().releaseBlocks();
+    }
+    if (!isTaskRunning) {
+      publishSettledSlot(memory.getSpool());
     }
     if (!isTaskRunning && (isWriteDue() || memory.getSpool().hasConsumedBatch(consumedSlot))) {
       isTaskRunning = true;
@@ -152,6 +166,7 @@ public final class SpoolWriter {
     }
     pendingEntries.add(
         new PendingEntry(previous, entry.getPosition(), slot, blocks, memoryBytes, logBytes));
+    lastSlot = entry.slot().getSlotIndex();
     pendingMemoryBytes += memoryBytes;
     pendingLogBytes += logBytes;
     if (!isTaskRunning && isWriteDue()) {
@@ -215,12 +230,21 @@ public final class SpoolWriter {
     return entry;
   }
 
+  /** Called while no batch is being written. */
+  private void publishSettledSlot(NodeSpool spool) {
+    spool.raiseSettledSlot(
+        pendingEntries.isEmpty() ? lastSlot : pendingEntries.element().previous().slotIndex());
+  }
+
   private synchronized long getConsumedSlot() {
     return consumedSlot;
   }
 
   /** Ends the task if no write is due. */
-  private synchronized @Nullable List<PendingEntry> takeDueBatch() {
+  private synchronized @Nullable List<PendingEntry> takeDueBatch(NodeSpool spool) {
+    if (!closed) {
+      publishSettledSlot(spool);
+    }
     isTaskRunning = isWriteDue();
     if (!isTaskRunning) {
       return null;
@@ -238,7 +262,7 @@ public final class SpoolWriter {
 
   /** A full spool omits the newest slots, because the members need the oldest ones first. */
   private void updateSpool(NodeSpool spool) {
-    for (List<PendingEntry> batch = List.of(); batch != null; batch = takeDueBatch()) {
+    for (List<PendingEntry> batch = List.of(); batch != null; batch = takeDueBatch(spool)) {
       boolean isWritten = false;
       try {
         spool.deleteBatches(getConsumedSlot());

@@ -150,11 +150,22 @@ public final class SkipModule implements ProtocolModule, Group.Events {
   private boolean isBacklogWorthExecuting() {
     long nowNanos = clock.getNanos();
     long elapsedNanos = platform.nanoTime() - currentNanos;
-    long lagNanos = elapsedNanos - lateCheckpointCount * TIMING.getHeartbeatIntervalNanos();
-    return lagNanos < Math.min(TIMING.toleratedPauseNanos() + elapsedNanos / 2, MAX_LAG_NANOS)
+    return estimateLagNanos()
+            < Math.min(TIMING.toleratedPauseNanos() + elapsedNanos / 2, MAX_LAG_NANOS)
         && nowNanos - modules.log().getProgress().lastProgressNanos()
             < TIMING.getStallTimeoutNanos()
         && modules.store().getStatistics().retainedBytes() < maxBacklogBytes;
+  }
+
+  /** Returns how much this node has fallen behind since it was current, or since its last skip. */
+  public long estimateLagNanos() {
+    return lateCheckpointCount == 0
+        ? 0
+        : Math.max(
+            platform.nanoTime()
+                - currentNanos
+                - lateCheckpointCount * TIMING.getHeartbeatIntervalNanos(),
+            1);
   }
 
   private void onRequest(NodeRequest request) {

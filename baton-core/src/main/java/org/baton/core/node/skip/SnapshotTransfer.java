@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.core.node.block.RepairTail;
 import org.baton.core.node.repair.Pull;
@@ -108,6 +110,10 @@ final class SnapshotTransfer {
   private final Timer uploadTimer;
   private final Pull pull = new Pull(this::sendRequest);
   private final Map<Long, Upload> uploadsByNodeId = new HashMap<>();
+
+  /** An answer to an earlier query may be seconds old, and the node has advanced since. */
+  private final Set<Long> queriedNodeIds = new HashSet<>();
+
   private @Nullable Roster roster;
   private @Nullable Download download;
   private @Nullable Content received;
@@ -146,6 +152,7 @@ final class SnapshotTransfer {
   /** Queries start after {@code delayNanos}, unless this is called again. */
   void postponeQuery(long delayNanos) {
     download = null;
+    queriedNodeIds.clear();
     runningSource = null;
     queryCount = 0;
     pull.resetAttempts();
@@ -173,7 +180,7 @@ final class SnapshotTransfer {
         && missedSlot == executedSlot
         && clock.getNanos() - missNanos
             >= (hitSlot == executedSlot ? REPAIR_TIMEOUT_NANOS : MISS_TIMEOUT_NANOS)) {
-      channel.send(missSource, new Query(executedSlot, false, true));
+      sendQuery(List.of(missSource), new Query(executedSlot, false, true));
       missSource = null;
       return;
     }
@@ -188,7 +195,12 @@ final class SnapshotTransfer {
     refusedSlot = node.isNextSlotRefused() ? executedSlot + 1 : 0;
     boolean isForced = refusedSlot > 0 && refusedSlot == previousRefusedSlot;
     boolean canRepair = requireNonNull(roster).getRank(source.id()) >= 0;
-    channel.send(source, new Query(executedSlot, canRepair, isForced));
+    sendQuery(List.of(source), new Query(executedSlot, canRepair, isForced));
+  }
+
+  private void sendQuery(List<Peer> sources, Query query) {
+    sources.forEach(source -> queriedNodeIds.add(source.id()));
+    channel.send(sources, query);
   }
 
   private void requestNextPart(Download current) {
@@ -221,7 +233,7 @@ final class SnapshotTransfer {
     if (executedSlot != missedSlot && executedSlot == group.getExecutedSlot()) {
       missedSlot = executedSlot;
       missNanos = clock.getNanos();
-      channel.send(
+      sendQuery(
           RepairSources.listNeighbors(requireNonNull(roster)),
           new Query(executedSlot, true, false));
     }
@@ -257,7 +269,10 @@ final class SnapshotTransfer {
   }
 
   private void onPart(Peer source, Part part) {
-    if (download == null && part.offset() == 0 && part.slotIndex() > group.getExecutedSlot()) {
+    if (download == null
+        && queriedNodeIds.contains(source.id())
+        && part.offset() == 0
+        && part.slotIndex() > group.getExecutedSlot()) {
       download = new Download(source, part.slotIndex());
     }
     Download current = download;

@@ -76,6 +76,7 @@ public final class NodeLog implements BlockLog {
   private final Counters.Counter shortageCount;
   private final Counters.Counter overrunCount;
   private final Counters.Counter extensionCount;
+  private final Counters.Counter compressedBlockCount;
 
   /** The blocks that the store may still retain, in the order of their positions. */
   private final SequencedMap<BlockId, Long> blockPositions = new LinkedHashMap<>();
@@ -88,6 +89,8 @@ public final class NodeLog implements BlockLog {
 
   private final ArrayDeque<BlockId> unloggedBlocks = new ArrayDeque<>();
   private boolean enabled;
+  private boolean isDecompressing = true;
+  private long addedBytes;
 
   /** Bounds the size of the blocks that the store still retains. */
   private long largestBlockBytes;
@@ -125,6 +128,7 @@ public final class NodeLog implements BlockLog {
     this.shortageCount = counters.register("node_memory_shortages");
     this.overrunCount = counters.register("node_log_overruns");
     this.extensionCount = counters.register("node_log_extensions");
+    this.compressedBlockCount = counters.register("node_log_compressed_blocks");
     this.memory = memory;
     this.writer = writer;
     this.space = writer.measureSpace();
@@ -217,8 +221,10 @@ public final class NodeLog implements BlockLog {
     // A part of a slot's blocks would only keep the memory full.
     long byteCount = countMissingBytes(blocks);
     boolean isAdded =
-        (!enabled || hasSpace(byteCount))
-            && blocks.stream().allMatch(block -> tryAddBlock(block, block::writeShared));
+        (!enabled || hasSpace(byteCount)) && blocks.stream().allMatch(this::tryAddReceivedBlock);
+    if (isAdded) {
+      blocks.forEach(block -> addedBytes += block.getByteCount());
+    }
     recordAttempt(slotRefusal, isAdded, byteCount, "the blocks of the next slot");
     return isAdded;
   }
@@ -390,6 +396,16 @@ public final class NodeLog implements BlockLog {
     needsWakeUp = true;
   }
 
+  /** While {@code value} is false, the blocks of other nodes stay compressed in the log. */
+  void setDecompressing(boolean value) {
+    isDecompressing = value;
+  }
+
+  /** Returns the total stored size of the other nodes' blocks in the slots that this node held. */
+  long getAddedBytes() {
+    return addedBytes;
+  }
+
   boolean isShort() {
     return isShort || hasRefusedBlock;
   }
@@ -497,7 +513,7 @@ public final class NodeLog implements BlockLog {
 
   /** A short log would discard an unconfirmed block, perhaps each time that it was written. */
   private boolean mayStartFills(long byteCount) {
-    return enabled && !isShort() && hasSpace(byteCount);
+    return enabled && isDecompressing && !isShort() && hasSpace(byteCount);
   }
 
   private void startFill(Block block, Executor executor) {
@@ -568,6 +584,16 @@ public final class NodeLog implements BlockLog {
             writer.getEnd() - writer.getState().start(), space.pinnedBytes(), space.freeBytes());
   }
 
+  private boolean tryAddReceivedBlock(Block block) {
+    if (isDecompressing || !enabled || blockPositions.containsKey(block.getId())) {
+      return tryAddBlock(block, block::writeShared);
+    }
+    compressedBlockCount.add(block.isCompressed() ? 1 : 0);
+    int byteCount = block.getCompactByteCount();
+    return recordPosition(
+        block, writer.tryAppend(RecordTypes.BLOCK, byteCount, Reserve.NONE, block::writeCompact));
+  }
+
   private boolean tryAddBlock(Block block, Consumer<ByteBuffer> body) {
     return blockPositions.containsKey(block.getId())
         || (enabled
@@ -589,7 +615,11 @@ public final class NodeLog implements BlockLog {
 
   private boolean tryAppendBlock(
       Block block, int type, Reserve reserve, Consumer<ByteBuffer> body) {
-    long position = writer.tryAppend(type, block.getSharedByteCount(), reserve, body);
+    return recordPosition(block, writer.tryAppend(type, block.getSharedByteCount(), reserve, body));
+  }
+
+  /** Returns false if {@code position} says that the log has refused {@code block}. */
+  private boolean recordPosition(Block block, long position) {
     if (position != NodeMemory.NO_POSITION) {
       blockPositions.putLast(block.getId(), position);
       unresolvedPositions.putLast(block.getId(), position);
