@@ -58,7 +58,11 @@ public final class NodeCache {
 
   private final NodeMemory memory;
   private final NodeRegion region;
+  private final Object demandLock = new Object();
   private long allocatedPageCount;
+
+  /** The end of this member's demand, or 0. */
+  private long demandedSlot;
 
   // The batch of the last read, and its records from readOffset on, which follow readSlot.
   private @Nullable Batch readBatch;
@@ -76,8 +80,20 @@ public final class NodeCache {
 
   /** Publishes this member's {@link Demand}. An empty range withdraws it. */
   public void setDemand(long afterSlot, long lastSlot) {
-    memory.setOwnWord(
-        Layout.CACHE_DEMAND, packRange(afterSlot, Math.min(lastSlot - afterSlot, MAX_LENGTH)));
+    synchronized (demandLock) {
+      demandedSlot = afterSlot < lastSlot ? lastSlot : 0;
+      memory.setOwnWord(
+          Layout.CACHE_DEMAND, packRange(afterSlot, Math.min(lastSlot - afterSlot, MAX_LENGTH)));
+    }
+  }
+
+  /** Removes the slots up to {@code readSlot} from this member's demand, but never withdraws it. */
+  public void advanceDemand(long readSlot) {
+    synchronized (demandLock) {
+      if (demandedSlot > 0) {
+        setDemand(Math.min(readSlot, demandedSlot - 1), demandedSlot);
+      }
+    }
   }
 
   /** Omits the members that have been silent for {@code maxSilenceNanos}. The delegate is last. */

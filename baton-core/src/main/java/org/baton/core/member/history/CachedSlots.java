@@ -107,6 +107,7 @@ public final class CachedSlots {
     if (slotIndex == 0) {
       return null;
     }
+    cache.advanceDemand(slotIndex);
     ByteBuffer content = requireNonNull(buffer).nioBuffer().slice();
     var position = new ArchivePosition(slotIndex, content.getLong());
     long messageCount = content.getLong();

@@ -31,6 +31,8 @@ final class GapFetcher {
   /** For this long a member fetches for itself after the cache has lost or refused its slot. */
   private static final long BYPASS_NANOS = TIMING.getProgressTimeoutNanos() / 2;
 
+  private static final int READER_POLL_FACTOR = 4;
+
   private record SharedParts(NodeCache cache, CachedSlots slots, HistoryProxy proxy) {}
 
   private final LocalMember local;
@@ -94,13 +96,13 @@ final class GapFetcher {
   }
 
   /**
-   * Returns the period in which a member with a gap reads the cache's index and publishes its
-   * demand. A poll preempts the callbacks, so the members of one core share the rate of polls.
+   * Returns the period in which a member with a gap reads the cache's index. A poll preempts the
+   * callbacks, so the members of one core share the rate of polls. Only the proxy needs a high one:
+   * a delivery thread that has emptied the cache finds more slots after a longer wait.
    */
-  private long computePollIntervalNanos() {
-    int membersPerCore = local.platform().getMembersPerCore();
-    return Math.min(
-        membersPerCore * TIMING.getTickIntervalNanos() / 2, TIMING.getStallTimeoutNanos());
+  private long computePollIntervalNanos(boolean isProxy) {
+    int factor = Math.max(local.platform().getMembersPerCore(), isProxy ? 1 : READER_POLL_FACTOR);
+    return Math.min(factor * TIMING.getTickIntervalNanos() / 2, TIMING.getStallTimeoutNanos());
   }
 
   void setGeneration(Generation value) {
@@ -172,7 +174,7 @@ final class GapFetcher {
   private void pollCache(SharedParts shared, CatchUpPort.Gap gap, long nowNanos) {
     long afterSlot = gap.position().slotIndex();
     shared.cache.setDemand(afterSlot, gap.lastSlot());
-    pollTimer.scheduleIfIdle(computePollIntervalNanos());
+    pollTimer.scheduleIfIdle(computePollIntervalNanos(shared.proxy.isProxy()));
     List<NodeCache.Batch> batches = shared.cache.listBatchesAfter(afterSlot);
     if (!batches.isEmpty()) {
       cachedEndSlot = batches.getLast().lastSlot();

@@ -77,6 +77,7 @@ final class HistoryProxy {
   private final ArrayDeque<Write> writes = new ArrayDeque<>();
 
   private Generation generation = HistoryReader.MEMORY_ONLY;
+  private boolean isProxy;
   private boolean isFetching;
   private long retryNanos;
   private long pollNanos;
@@ -113,7 +114,8 @@ final class HistoryProxy {
       return;
     }
     List<Demand> demands = cache.listDemands(TIMING.toleratedPauseNanos());
-    if (demands.isEmpty() || demands.getFirst().memberId() != local.self().id()) {
+    isProxy = !demands.isEmpty() && demands.getFirst().memberId() == local.self().id();
+    if (!isProxy) {
       discardEntries();
       reader.discardBatches();
     } else if (pollNanos - retryNanos >= 0) {
@@ -123,6 +125,11 @@ final class HistoryProxy {
         mayWrite = serveLowestDemand(demands);
       }
     }
+  }
+
+  /** Tells whether this member was the proxy at the last poll. */
+  boolean isProxy() {
+    return isProxy;
   }
 
   /** Frees the entries that no background task owns. */
