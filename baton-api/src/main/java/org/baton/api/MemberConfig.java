@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param modules the initial modules of a new group; a joiner adopts the group's, and is refused if
  *     it sets others before the group's first swap
  * @param credentials empty if TLS and operator authorization are disabled
- * @param sendBufferBytes the limit on bytes sent but not yet accepted
+ * @param sendBufferBytes the limit on bytes sent but not yet accepted. While this member lags,
+ *     those that the others have delivered do not count
  * @param retentionBytes the limit on the memory for lagging members. In a memory-only group, each
  *     delegate and standby keeps up to this much history, and a member that lags by three quarters
  *     of it is evicted

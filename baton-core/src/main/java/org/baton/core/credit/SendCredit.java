@@ -24,8 +24,14 @@ public final class SendCredit {
   /** A run that so many windows have overtaken waits for its own node, not for the group. */
   private static final long OVERDUE_TICKS = 2 * Window.TICKS_PER_WINDOW;
 
-  /** The sender's backlog when it sent the run that starts with {@code firstSequence}. */
-  private record BacklogSample(long firstSequence, long cost) {}
+  /** The time constant of {@link #peakSentCost}. It outlasts the pauses of a starved host. */
+  private static final long PEAK_DECAY_TICKS = 8 * Window.TICKS_PER_WINDOW;
+
+  /**
+   * The sender's backlog when it sent the run that starts with {@code firstSequence}, and the part
+   * of it that was not queued.
+   */
+  private record BacklogSample(long firstSequence, long cost, long sentCost) {}
 
   /** By sequence number, unlike {@link #accepted}. */
   private final CostLedger unaccepted = new CostLedger();
@@ -46,6 +52,9 @@ public final class SendCredit {
   /** What this sender has sent while the pace passed about the last window. */
   private double recentCost;
 
+  /** The most that this sender recently had beyond the pace, of runs that were then ordered. */
+  private double peakSentCost;
+
   /** The last credit came directly from the leader, and not through the log. */
   private boolean isNodeLate;
 
@@ -61,9 +70,10 @@ public final class SendCredit {
    */
   public void applyCredit(Credit newCredit, long releasedSequence) {
     unaccepted.releaseUpTo(releasedSequence);
-    confirmDemand(releasedSequence);
     long tickCount = Math.max(newCredit.paceTicks() - credit.paceTicks(), 0);
     recentCost *= StrictMath.exp((double) -tickCount / Window.TICKS_PER_WINDOW);
+    peakSentCost *= StrictMath.exp((double) -tickCount / PEAK_DECAY_TICKS);
+    confirmDemand(releasedSequence);
     isNodeLate = releasedSequence > 0;
     credit = newCredit;
     long demand = getDemand();
@@ -97,7 +107,8 @@ public final class SendCredit {
     queuedCost -= cost;
     recentCost += (double) cost;
     unaccepted.addRange(run.getFirstSequence(), run.getLastSequence(), cost, credit.paceTicks());
-    unconfirmedBacklogs.add(new BacklogSample(run.getFirstSequence(), getBacklogCost()));
+    unconfirmedBacklogs.add(
+        new BacklogSample(run.getFirstSequence(), getBacklogCost(), getSentCost()));
   }
 
   /** The queued message with {@code sequence} has joined the last sent run. */
@@ -120,14 +131,23 @@ public final class SendCredit {
   public void confirmDemand(long orderedSequence) {
     while (!unconfirmedBacklogs.isEmpty()
         && unconfirmedBacklogs.element().firstSequence() <= orderedSequence) {
-      confirmedDemand = unconfirmedBacklogs.remove().cost();
+      BacklogSample sample = unconfirmedBacklogs.remove();
+      confirmedDemand = sample.cost();
+      peakSentCost = Math.max(peakSentCost, (double) sample.sentCost());
     }
   }
 
-  /** Returns the cost that may be sent now. A positive value allows at least one message. */
+  /**
+   * Returns the cost that may be sent now. A positive value allows at least one message.
+   *
+   * <p>The {@linkplain #getDemand demand} of a late sender covers one window's time, and its
+   * release may take several. So its limit follows what it has had beyond the pace, which at most
+   * doubles with each release.
+   */
   public long getAvailableCost() {
-    long limit = Math.min(credit.share(), 2 * countedDemand + credit.allowance());
-    return Math.max(limit, 1) - unaccepted.getTotalCost() - accepted.getTotalCost();
+    long baseCost = isLate() ? Math.max(countedDemand, (long) peakSentCost) : countedDemand;
+    long limit = Math.min(credit.share(), 2 * baseCost + credit.allowance());
+    return Math.max(limit, 1) - getSentCost();
   }
 
   /**
@@ -145,9 +165,11 @@ public final class SendCredit {
    * because the rest would be lost to the other senders.
    */
   public long getDemand() {
-    return isNodeLate || unaccepted.getAge(credit.paceTicks()) > OVERDUE_TICKS
-        ? Math.min((long) recentCost, getBacklogCost())
-        : getBacklogCost();
+    return isLate() ? Math.min((long) Math.ceil(recentCost), getBacklogCost()) : getBacklogCost();
+  }
+
+  private boolean isLate() {
+    return isNodeLate || unaccepted.getAge(credit.paceTicks()) > OVERDUE_TICKS;
   }
 
   /**
@@ -164,7 +186,11 @@ public final class SendCredit {
   }
 
   private long getBacklogCost() {
-    return queuedCost + unaccepted.getTotalCost() + accepted.getTotalCost();
+    return queuedCost + getSentCost();
+  }
+
+  private long getSentCost() {
+    return unaccepted.getTotalCost() + accepted.getTotalCost();
   }
 
   public boolean isQueueFull() {

@@ -1,13 +1,14 @@
 package org.baton.core.service;
 
 import java.util.List;
+import java.util.Map;
 import org.baton.core.state.Removal;
 import org.baton.spi.Service;
 
 /** The node's side of flow control. */
 public interface Flow {
-  Service<Flow, Service.None, Service.None> SERVICE =
-      Service.of(Flow.class, Service.None.class, Service.None.class);
+  Service<Flow, Service.None, Events> SERVICE =
+      Service.of(Flow.class, Service.None.class, Events.class);
 
   /**
    * How far a slot is behind this node's log, in time and in bytes of blocks.
@@ -36,4 +37,13 @@ public interface Flow {
 
   /** Tells whether executed slots spend much of the window's delay waiting for the archives. */
   boolean isWaitingForArchives();
+
+  /** The notifications. */
+  interface Events {
+    /**
+     * The pace has advanced, and has passed each sender of this node up to its entry in {@code
+     * sequencesBySenderId}. Only a late node gets it, before it executes those messages.
+     */
+    void onReleased(Map<Long, Long> sequencesBySenderId);
+  }
 }

@@ -84,6 +84,9 @@ public interface Lanes {
    */
   boolean pollRunsInTransit(Peer writer, long sentNanos, long pingTimeoutNanos);
 
+  /** Like {@link #pollRunsInTransit}, without the blocks that this node takes for unordered. */
+  boolean pollRunsQueued(Peer writer, long sentNanos);
+
   /**
    * Tells whether the frames sent up to {@code sentNanos} may still be queued for {@code writer},
    * but not for some other node. This node's uplink is then not the cause. Each call may send

@@ -55,6 +55,34 @@ class SendCreditTest {
     assertThat(sentCount).isEqualTo(1000);
   }
 
+  /** Each release takes three windows' time. */
+  @Test
+  void limitOfALateSenderAtMostDoublesWithEachReleaseUpToTheShare() {
+    queueMessages(20_000);
+    sendAvailableMessages();
+    long lastCount = sentCount;
+
+    for (int cycle = 1; cycle <= 30; cycle++) {
+      long releasedCount = sentCount;
+      credit.applyCredit(
+          new Credit(
+              releasedCount,
+              3 * Window.TICKS_PER_WINDOW * cycle,
+              1,
+              1_000_000,
+              500_000,
+              10_000,
+              Long.MAX_VALUE,
+              Credit.Load.LIGHT),
+          releasedCount);
+      sendAvailableMessages();
+      assertThat(sentCount - releasedCount).isLessThanOrEqualTo(2 * lastCount + 10);
+      lastCount = sentCount - releasedCount;
+    }
+
+    assertThat(lastCount).isEqualTo(500);
+  }
+
   @Test
   void runThatPrecedesTheDemandDoesNotConfirmIt() {
     queueMessages(10);

@@ -78,7 +78,7 @@ public final class SendQueue implements SendPort {
   volatile @Nullable Throwable failure;
 
   private CompletableFuture<String> deadlock = new CompletableFuture<>();
-  private long unacceptedBytes;
+  private long bufferedBytes;
   private long lastSequence;
   private long takenSequence;
   private long lastQueuedResultSequence;
@@ -201,7 +201,7 @@ public final class SendQueue implements SendPort {
         throw thrown;
       }
       lastSequence = sequence;
-      unacceptedBytes += SealedRun.LENGTH_BYTES + length;
+      bufferedBytes += SealedRun.LENGTH_BYTES + length;
     }
     if (wasIdle) {
       try {
@@ -313,7 +313,7 @@ public final class SendQueue implements SendPort {
     // An action that waited for the queued results would wait for itself.
     long resultBytes = role == ThreadRole.RESULT ? 0 : queuedResultCount.get() * RESULT_BYTES;
     boolean fits =
-        unacceptedBytes + resultBytes + SealedRun.LENGTH_BYTES + length <= capacityBytes
+        bufferedBytes + resultBytes + SealedRun.LENGTH_BYTES + length <= capacityBytes
             && pendingResults.size() < capacityBytes / RESULT_BYTES;
     boolean isOverloaded =
         credit.isQueueFull()
@@ -378,10 +378,16 @@ public final class SendQueue implements SendPort {
         : credit.getAvailableCost();
   }
 
+  /**
+   * The messages up to {@code releasedSequence} are ordered. No delegate needs them again, so they
+   * leave the buffer, although their acceptance waits until this node has executed them.
+   */
   public void applyCredit(Command.Credit newCredit, long releasedSequence) {
     boolean resumes;
     synchronized (this) {
       boolean wasFull = credit.isQueueFull() || callbackWaits.mayRefuseOtherThreads();
+      long releasedBytes = runs.releaseRuns(releasedSequence);
+      bufferedBytes -= releasedBytes;
       credit.applyCredit(newCredit, releasedSequence);
       callbackWaits.detectBlockedCallback(takenSequence, lastSequence);
       if (callbackWaits.isDeadlocked(takenSequence, lastSequence)) {
@@ -389,7 +395,7 @@ public final class SendQueue implements SendPort {
         deadlock = new CompletableFuture<>();
       }
       resumes = pollResumption();
-      if (wasFull) {
+      if (wasFull || releasedBytes > 0) {
         notifyAll();
       }
     }
@@ -437,7 +443,7 @@ public final class SendQueue implements SendPort {
     callbackWaits.recordAcceptance(acceptedSequence);
     acceptedSequence = sequence;
     latencies.recordAccepted(sequence);
-    unacceptedBytes -= runs.releaseRuns(sequence);
+    bufferedBytes -= runs.releaseRuns(sequence);
     credit.recordAccepted(sequence, firstIndex, lastIndex);
     runs.trimFreeChunks(clock.getAsLong());
     queueResults(sequence);

@@ -447,6 +447,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   @Override
+  public boolean pollRunsQueued(Peer writerPeer, long sentNanos) {
+    return pollFrameInTransit(writerPeer, sentNanos);
+  }
+
+  @Override
   public boolean pollLinkStalled(Peer writerPeer, long sentNanos) {
     return transit.pollLinkStalled(writerPeer, sentNanos);
   }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -83,6 +84,9 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     /** Set if the batch must be repeated. It does so once the {@link ResendWindow} admits it. */
     @Nullable Consumer<RunBatch> dueRoute;
 
+    /** Set if it is overdue by the releases, which are newer than this node's lanes. */
+    boolean isMissingFromRelease;
+
     SentBatch(RunBatch batch, long sequence, long sentNanos) {
       this.batch = batch;
       this.sequence = sequence;
@@ -124,6 +128,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private @Nullable Peer interimWriter;
 
   private Set<Long> departedIds = Set.of();
+
+  /** See {@link Flow.Events#onReleased}. */
+  private Map<Long, Long> releasedSequences = Map.of();
+
   private long multicastInstallationId;
   private long lastSequence;
   private long lastBypassedSequence;
@@ -153,6 +161,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     this.leafTimer = new Timer(context, this::resendAroundLeaves);
     this.resentRuns = local.counters().register("runs_resent");
     context.subscribe(Group.SERVICE, this);
+    context.subscribe(Flow.SERVICE, this::onReleased);
     context.subscribe(Leaves.SERVICE, (_, leaves) -> onNewLeaves(leaves));
     context.subscribe(SlotExchange.SERVICE, new SlotEvents());
     context.provide(Outbox.SERVICE, this);
@@ -277,6 +286,28 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     }
   }
 
+  /**
+   * A late node would find a lost run only once it has executed the slots that lack it. So the
+   * releases advance the timeout too. They do not show which runs wait for a lost one, or were
+   * dropped, so every batch is repeated once it has left its link.
+   */
+  private void onReleased(Map<Long, Long> sequencesBySenderId) {
+    releasedSequences = sequencesBySenderId;
+    removeOrderedBatches();
+    resendDueBatches();
+    if (timeout.recordSlot(describeOldestBatch(), clock.getNanos())) {
+      timeout.backOff();
+      timeout.restart();
+      unorderedBatches.element().batch.markOverdue();
+      for (SentBatch sent : unorderedBatches) {
+        sent.pendingRoute = this::routeBatch;
+        sent.isMissingFromRelease = true;
+      }
+      pollBackoff.reset();
+      resendLostBatches();
+    }
+  }
+
   /** A slot may be decided without this node's vote. */
   private void flushForSlot(long slotIndex) {
     if (slotIndex > lastFlushedSlot && timer.isScheduled()) {
@@ -325,6 +356,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   /** Tells whether a run is ordered, or never can be. */
   private boolean isResolved(SealedRun run) {
     return run.getLastSequence() <= group.getLastSequence(run.getSenderId())
+        || (!releasedSequences.isEmpty()
+            && run.getLastSequence() <= releasedSequences.getOrDefault(run.getSenderId(), 0L))
         || (!departedIds.isEmpty() && departedIds.contains(run.getSenderId()));
   }
 
@@ -343,7 +376,12 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   private boolean pollInTransit(SentBatch sent, long pingTimeoutNanos) {
     Peer writer = sent.batch.getWriter();
-    return writer != null && lanes.pollRunsInTransit(writer, sent.lastSentNanos, pingTimeoutNanos);
+    if (writer == null) {
+      return false;
+    }
+    return (sent.isMissingFromRelease && !writer.equals(self))
+        ? lanes.pollRunsQueued(writer, sent.lastSentNanos)
+        : lanes.pollRunsInTransit(writer, sent.lastSentNanos, pingTimeoutNanos);
   }
 
   /** A writer that pauses is left at once, unless further copies would be costly. */
@@ -455,11 +493,15 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       unorderedBatches.add(new SentBatch(batch, ++lastSequence, clock.getNanos()));
       timeout.recordSent(lastSequence);
       lastBatchNanos = clock.getNanos();
-      if (interimWriter == null) {
-        multicastBatch(batch);
-      } else {
-        store.append(batch, interimWriter);
-      }
+      routeBatch(batch);
+    }
+  }
+
+  private void routeBatch(RunBatch batch) {
+    if (interimWriter == null) {
+      multicastBatch(batch);
+    } else {
+      store.append(batch, interimWriter);
     }
   }
 
@@ -539,6 +581,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     timeout.restart();
     sent.pendingRoute = null;
     sent.dueRoute = null;
+    sent.isMissingFromRelease = false;
     sent.precedingSequence = lastSequence;
     sent.lastSentNanos = clock.getNanos();
     resentRuns.add(sent.batch.getRuns().size());

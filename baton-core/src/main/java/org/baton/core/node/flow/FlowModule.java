@@ -56,6 +56,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private final Archives archives;
   private final ReportExchange exchange;
   private final NodeStream stream;
+  private final Flow.Events events;
   private final LateSenders lateSenders;
   private final Timer timer;
   private final LagPolicy lagPolicy;
@@ -88,6 +89,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     this.archives = context.require(Archives.SERVICE);
     this.exchange = new ReportExchange(context, this::onReportsReceived);
     this.stream = context.require(NodeStream.SERVICE);
+    this.events = context.getNotifier(Flow.SERVICE);
     this.lateSenders = new LateSenders(context, this::publishGrant);
     this.timer = new Timer(context, this::runControlLoop);
 
@@ -145,6 +147,10 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
       controller.recordDisturbance(clock.getNanos());
     }
     intervalNanos = MIN_INTERVAL_NANOS + roster.getMembers().size() * INTERVAL_NANOS_PER_NODE;
+    if (!isLeader()) {
+      // A successor may execute no slot until it skips, and its senders need credit meanwhile.
+      scheduleReport();
+    }
   }
 
   @Override
@@ -181,6 +187,9 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
 
   /** A late node executes credits that the leader's direct ones have superseded. */
   private void publishGrant(StreamRecord.Grant grant) {
+    if (grant.credit().paceIndex() > Math.max(credit.paceIndex(), orderedIndex)) {
+      events.onReleased(grant.releasedSequences());
+    }
     if (grant.credit().paceIndex() >= credit.paceIndex()) {
       credit = grant.credit();
       stream.publish(grant);

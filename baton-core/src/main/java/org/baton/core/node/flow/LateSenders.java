@@ -1,9 +1,11 @@
 package org.baton.core.node.flow;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.core.service.Group;
@@ -15,8 +17,9 @@ import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Channel;
 
 /**
- * Sends credits straight to the nodes of busy senders that are far behind the pace. Such a node
- * executes its own runs and the credits late, and could otherwise send only one share per lag.
+ * Sends credits straight to the nodes of senders that are far behind the pace. Such a node executes
+ * its own runs and the credits late, and could otherwise send only one share per lag. A node whose
+ * senders are far from their limit gets one credit per checkpoint.
  */
 final class LateSenders {
   /** The last message of each of a node's senders up to {@code orderedIndex}. */
@@ -26,6 +29,7 @@ final class LateSenders {
   private final Channel<StreamRecord.Grant> channel;
   private final Map<Long, Node> nodesByVoterId = new HashMap<>();
   private final Map<Peer, Release> pendingReleases = new LinkedHashMap<>();
+  private final Set<Peer> nodesReleasedSinceCheckpoint = new HashSet<>();
   private long checkpointPaceIndex;
   private long earlierPaceIndex;
 
@@ -49,14 +53,16 @@ final class LateSenders {
   void recordCheckpoint(long paceIndex) {
     earlierPaceIndex = checkpointPaceIndex;
     checkpointPaceIndex = paceIndex;
+    nodesReleasedSinceCheckpoint.clear();
   }
 
   void sendGrants(List<FlowReport> reports, Credit credit) {
     for (FlowReport report : reports) {
       Node node = nodesByVoterId.get(report.memberId());
+      boolean isBusy = report.isWaiting() || report.demand() > credit.allowance() / 2;
       if (report.consumedIndex() < earlierPaceIndex
-          && (report.isWaiting() || report.demand() > credit.allowance() / 2)
-          && node != null) {
+          && node != null
+          && (isBusy || (report.demand() > 0 && nodesReleasedSinceCheckpoint.add(node.toPeer())))) {
         pendingReleases.computeIfAbsent(node.toPeer(), _ -> createRelease(node));
       }
     }
