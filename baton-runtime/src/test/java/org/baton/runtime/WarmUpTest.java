@@ -3,6 +3,8 @@ package org.baton.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.management.ClassLoadingMXBean;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -12,7 +14,10 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 import org.baton.api.Application;
+import org.baton.api.Artifact;
 import org.baton.api.Baton;
 import org.baton.api.MemberConfig;
 import org.baton.api.Message;
@@ -86,6 +91,27 @@ class WarmUpTest extends GroupTestBase {
         .map(ModuleFactory::describe)
         .hasSizeGreaterThanOrEqualTo(9)
         .isSubsetOf(Baton.listModules());
+  }
+
+  /** The warm-up's swap alone loads the jar 15 times: for five members and three modules. */
+  @Test
+  void warmUpLoadsItsJarRepeatedlyAndUnloadsTheClasses() throws Exception {
+    Artifact jar = WarmUpJar.createSwapRequest().artifacts().getFirst();
+    long classCount = 0;
+    try (var input = new ZipInputStream(jar.openStream())) {
+      for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
+        classCount += entry.getName().endsWith(".class") ? 1 : 0;
+      }
+    }
+    ClassLoadingMXBean classes = ManagementFactory.getClassLoadingMXBean();
+    System.gc();
+    long unloadedBefore = classes.getUnloadedClassCount();
+
+    runWarmUp(() -> _ -> {});
+
+    assertThat(classCount).isPositive();
+    assertThat(classes.getUnloadedClassCount() - unloadedBefore)
+        .isGreaterThanOrEqualTo(24 * classCount);
   }
 
   @Test
