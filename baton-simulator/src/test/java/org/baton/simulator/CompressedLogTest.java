@@ -89,6 +89,21 @@ class CompressedLogTest {
         });
   }
 
+  /** Its blocks are late by less than a second, so it decompresses them. */
+  @Test
+  void demotedNodeThatHasLaggedKeepsAPausedDelegate() {
+    runScript(
+        run -> {
+          run.cluster.runFor(Duration.ofMillis(1500));
+          assertThat(run.sumCounter("node_log_compressed_blocks")).isZero();
+
+          run.cluster.getFaults().pause(run.findDelegate(), Duration.ofMillis(700));
+          run.cluster.runFor(Duration.ofMillis(900));
+
+          assertThat(run.sumCounter("takeovers")).isZero();
+        });
+  }
+
   /** No member serves the history after a shutdown. */
   @Test
   void membersDecompressTheirLastSlotsThemselvesInAShutdown() {

@@ -17,6 +17,7 @@ import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
 import org.junit.jupiter.api.Test;
+import org.baton.testing.KnownIssue;
 
 /**
  * Two of six applications lag by more than their members' memory. The other four members crash,
@@ -28,6 +29,11 @@ final class LostGapTest {
 
   private static final ClusterSettings MEMORY_ONLY =
       ClusterSettings.of(6).withHostCount(6).withBuffers(2 << 20, 256 << 20);
+
+  private static final ClusterSettings NINE_WITH_ARCHIVES =
+      ClusterSettings.of(9)
+          .withBuffers(2 << 20, 256 << 20)
+          .withArchive(new ClusterSettings.Archive(3, 64 << 20));
 
   @Test
   void laggardsOfAMemoryOnlyGroupOutliveTheOtherMembers() {
@@ -74,12 +80,8 @@ final class LostGapTest {
   @Test
   void membersWithAGapOutliveTheLossOfAMinority() {
     List<SimulatedMember> evicted = new ArrayList<>();
-    ClusterSettings settings =
-        ClusterSettings.of(9)
-            .withBuffers(2 << 20, 256 << 20)
-            .withArchive(new ClusterSettings.Archive(3, 64 << 20));
     var outcome =
-        new Simulation(1, settings, null)
+        new Simulation(1, NINE_WITH_ARCHIVES, null)
             .run(
                 cluster -> {
                   cluster.getWorld().setSpoolBytes(256 << 20);
@@ -94,6 +96,93 @@ final class LostGapTest {
 
     assertThat(outcome.violations()).isEmpty();
     assertThat(evicted).as("evicted laggards").isEmpty();
+  }
+
+  /** Only a member with a slow application still has what the other one's node has skipped. */
+  @Test
+  void memberReadsItsGapFromTheSpoolOfAnotherNodeOnceTheArchivesAreGone() {
+    assertThat(skipAndCrashArchives(true)).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "H80: a member whose node has skipped is evicted when no survivor has its gap",
+      failure = "\\[evictions\\] Expecting empty but was: \\[\"no member retains its next message\"\\]")
+  void memberWhoseNodeHasSkippedOutlivesTheLossOfAMinority() {
+    assertThat(skipAndCrashArchives(false)).as("evictions").isEmpty();
+  }
+
+  @Test
+  void evictionNamesAHistoryThatDoesNotArrive() {
+    Scripts.assertPasses(
+        1,
+        NINE_WITH_ARCHIVES,
+        cluster -> {
+          SimulatedMember laggard = selectLaggards(cluster).getFirst();
+          cluster.getWorld().setMaxRepairTailBytes(0);
+          cluster.getWorkload().start(Workload.Settings.steady(50));
+          dropBulkFramesTo(cluster, laggard);
+
+          awaitCondition(cluster, () -> !laggard.isRunning(), Duration.ofSeconds(15));
+
+          assertThat(laggard.getApplication().getTermination())
+              .extracting(Termination::detail)
+              .asString()
+              .startsWith("no member that may hold its next message has sent it");
+          cluster.getWorld().getNetwork().setInterceptor(it -> it);
+        });
+  }
+
+  /** Returns the reason for the eviction of the member that has skipped, if there is one. */
+  private static List<String> skipAndCrashArchives(boolean hasSlowApplication) {
+    List<String> reasons = new ArrayList<>();
+    Scripts.assertPasses(
+        1,
+        NINE_WITH_ARCHIVES,
+        cluster -> {
+          List<SimulatedMember> laggards = selectLaggards(cluster);
+          SimulatedMember skipping = laggards.getLast();
+          cluster.getWorld().setSpoolBytes(256 << 20);
+          cluster.getWorld().setMaxRepairTailBytes(128 << 10);
+          cluster.getMembers().forEach(it -> it.getProcess().setMaxHeapBytes(16 << 20));
+          cluster.getWorkload().start(LOAD);
+          if (hasSlowApplication) {
+            cluster
+                .getFaults()
+                .slowConsumer(laggards.getFirst(), Duration.ofMillis(50), Duration.ofSeconds(16));
+          }
+          cluster.runFor(Duration.ofSeconds(4));
+          dropBulkFramesTo(cluster, skipping);
+          cluster.runFor(Duration.ofSeconds(2));
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofSeconds(1));
+          long lastIndex = Scripts.getLeader(cluster).getApplication().getLastIndex();
+          assertThat(skipping.getStatus().counters().get("node_skips")).isPositive();
+
+          RestartScripts.listArchiving(cluster).forEach(it -> cluster.getFaults().crash(it, true));
+          cluster.getWorld().getNetwork().setInterceptor(it -> it);
+
+          awaitCondition(
+              cluster,
+              "catch-up or eviction of the member whose node has skipped",
+              () -> skipping.getApplication().getLastIndex() >= lastIndex || !skipping.isRunning(),
+              Duration.ofSeconds(9));
+          Optional.ofNullable(skipping.getApplication().getTermination())
+              .ifPresent(it -> reasons.add(it.detail()));
+        });
+    return reasons;
+  }
+
+  private static void dropBulkFramesTo(Cluster cluster, SimulatedMember member) {
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setInterceptor(
+            frame ->
+                frame.priority() == Network.Priority.BULK
+                        && frame.destination().host().equals(member.getSelf().host())
+                    ? Scripts.dropFrame(frame)
+                    : frame);
   }
 
   private static void assertLaggardsDeliverEverything(

@@ -17,6 +17,7 @@ import org.baton.simulator.platform.SeededRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import java.util.function.Function;
 
 /** The applications of a host without an archive lag by several times its log and their memory. */
 class SpoolTest {
@@ -85,6 +86,26 @@ class SpoolTest {
   }
 
   @Test
+  void hostOfAMemoryOnlyGroupReadsFromItsOwnDelegate() {
+    ClusterSettings settings =
+        ClusterSettings.of(3 * HOST_COUNT).withHostCount(HOST_COUNT).withBuffers(4 << 20, 256 << 20);
+    runScript(
+        settings,
+        cluster -> {
+          String host = cluster.getMembers().getLast().getSelf().host();
+          return cluster.getMembers().stream()
+              .filter(it -> it.getSelf().host().equals(host))
+              .toList();
+        },
+        run -> {
+          run.awaitCatchUp();
+
+          assertThat(run.computeBytesPerStreamByte()).isBetween(1.0, 1.1);
+          assertThat(run.cluster.sumCounter("spool_bytes_written")).isZero();
+        });
+  }
+
+  @Test
   void fullSpoolSavesItsCapacity() {
     runScript(
         3,
@@ -143,6 +164,7 @@ class SpoolTest {
         3,
         run -> {
           run.cluster.getWorld().setMaxRepairTailBytes(128 << 10);
+          long transferredBytes = run.cluster.sumCounter("transfer_bytes_sent");
           for (int index = 0; index < 2; index++) {
             run.runForSeconds(3);
             observeFrames(run, true);
@@ -153,7 +175,10 @@ class SpoolTest {
           run.awaitCatchUp();
 
           assertThat(run.sumCounter("node_skips")).isGreaterThanOrEqualTo(2);
-          assertThat(run.computeBytesPerStreamByte()).isBetween(1.0, 1.1);
+          // Each loss ends with a skip that passes up to half a second of blocks that arrived.
+          assertThat(run.cluster.sumCounter("transfer_bytes_sent") - transferredBytes)
+              .isBetween(4L * STREAM_BYTES / SLOW_SECONDS, 5L * STREAM_BYTES / SLOW_SECONDS);
+          assertThat(run.computeBytesPerStreamByte()).isLessThan(1.25);
         });
   }
 
@@ -163,19 +188,31 @@ class SpoolTest {
             .withHostCount(HOST_COUNT)
             .withBuffers(4 << 20, 16 << 20)
             .withArchive(new ClusterSettings.Archive(3, 64 << 20));
+    runScript(
+        settings,
+        cluster -> {
+          RestartScripts.awaitFullArchive(cluster);
+          return RestartScripts.listOnNonArchiveHost(cluster);
+        },
+        script);
+  }
+
+  private static void runScript(
+      ClusterSettings settings,
+      Function<Cluster, List<SimulatedMember>> laggardSelector,
+      Consumer<Run> script) {
     Scripts.assertPasses(
         1,
         settings,
         cluster -> {
-          RestartScripts.awaitFullArchive(cluster);
+          List<SimulatedMember> laggards = laggardSelector.apply(cluster);
           cluster.forbidEvictions();
           cluster.getWorld().setSpoolBytes(2 * STREAM_BYTES);
-          List<SimulatedMember> laggards = RestartScripts.listOnNonArchiveHost(cluster);
           var run = new Run(cluster, laggards, new AtomicLong());
           observeFrames(run, false);
           scheduleMessages(cluster, RestartScripts.listOthers(cluster, laggards));
           for (SimulatedMember laggard : laggards) {
-            if (membersPerHost > 1) {
+            if (laggards.size() > 1) {
               Scripts.setLogBytes(cluster, laggard, 6 << 20);
             }
             cluster

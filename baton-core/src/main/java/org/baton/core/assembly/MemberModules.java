@@ -120,6 +120,7 @@ record MemberModules(
                       protocolExecutor,
                       deliveryQueue.getBacklog(),
                       output.getMemoryHistory(),
+                      output.getSpoolWriter(),
                       output.getHistoryFeed(),
                       retention,
                       terminator);

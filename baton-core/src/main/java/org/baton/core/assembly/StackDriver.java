@@ -251,7 +251,8 @@ final class StackDriver implements Network.Receiver {
             modules.removal().getEntryEpoch(),
             isDrained,
             modules.history().hasLostGap(),
-            deliveryQueue.getTickIntervalNanos());
+            deliveryQueue.getTickIntervalNanos(),
+            modules.history().isAwaitingHistory());
     if (!latest.equals(details)) {
       details = latest;
       modules.node().submit(new NodeRequest.ReportChanged());
@@ -329,7 +330,6 @@ final class StackDriver implements Network.Receiver {
     swapRequests.terminate(error);
     pendingCalls.failCalls(error);
     modules.stopBackgroundWork();
-    output.getSpoolWriter().close();
     attachment.releaseSharedMemory();
     stack.getServices().close();
   }

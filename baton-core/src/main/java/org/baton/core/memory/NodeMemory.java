@@ -282,7 +282,7 @@ public final class NodeMemory implements AutoCloseable {
     setOwnWord(Layout.RESUME_POSITION, position);
   }
 
-  /** The delegate tells whether no member of the node is anywhere near the group's position. */
+  /** The delegate tells whether the node or all of its members lag, or are about to again. */
   public void setLagging(boolean isLagging) {
     if (isLagging != isLagging()) {
       region.setWord(Layout.IS_LAGGING, isLagging ? 1 : 0);

@@ -40,6 +40,7 @@ public record MemberReport(
    *     needs no archive to deliver its backlog
    * @param hasLostGap for a second, every source has answered that it lacks the next message
    * @param tickIntervalNanos the interval of the ticks that the application needs, or 0
+   * @param isAwaitingHistory for a second, no source has sent the next slot of the member's gap
    */
   public record Details(
       boolean modulesLoaded,
@@ -50,9 +51,10 @@ public record MemberReport(
       long entryEpoch,
       boolean isDrained,
       boolean hasLostGap,
-      @Since(2) long tickIntervalNanos) {
+      @Since(2) long tickIntervalNanos,
+      @Since(3) boolean isAwaitingHistory) {
     public static final Details INITIAL =
-        new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0, false, false, 0);
+        new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0, false, false, 0, false);
   }
 
   public boolean hasDroppedSlots() {

@@ -15,4 +15,5 @@ public record VoterProgress(
     long executedSlot,
     long retainedBytes,
     long maxWindowBytes,
-    boolean hasLostGap) {}
+    boolean hasLostGap,
+    boolean isAwaitingHistory) {}

@@ -91,7 +91,7 @@ final class GroupRun {
       formGroup(group);
       var subscribers = cleanup.register(new SubscriberProcesses(subscriberSettings));
       subscribers.startProcesses(launcher, deployment);
-      warmUp(events, launcher, planner);
+      warmUp(events, launcher);
       var swaps = new SwapDriver(scenario, group, planner, launcher, display);
       List<Event> firedEvents = runLoad(directory, events, group, testbed, swaps, subscribers);
       group.stopFinishedMembers();
@@ -195,8 +195,7 @@ final class GroupRun {
   }
 
   /** Runs the code whose first use would make an event late. */
-  private static void warmUp(List<Event> events, MemberLauncher launcher, SwapPlanner planner)
-      throws IOException {
+  private static void warmUp(List<Event> events, MemberLauncher launcher) {
     if (events.stream()
         .anyMatch(
             event ->
@@ -206,9 +205,6 @@ final class GroupRun {
       Signal.linkNativeCall();
     }
     launcher.authorizeRequest(SwapRequest.rollback());
-    if (events.stream().anyMatch(event -> event.action() instanceof Action.Swap)) {
-      SwapDriver.warmUp(planner, launcher);
-    }
   }
 
   private List<Event> runLoad(

@@ -39,7 +39,6 @@ final class ArchivedJars {
   private final Set<String> usedHashes = ConcurrentHashMap.newKeySet();
 
   private Set<String> retainedHashes = Set.of();
-  private Set<String> pendingHashes = Set.of();
   private Deployment deployment;
   private ArchivePosition lastPosition;
 
@@ -76,8 +75,7 @@ final class ArchivedJars {
         library.findJar(hash).ifPresent(source -> startWrite(hash, source));
       }
     }
-    if (areAllSynced
-        || listUnsyncedHashes(Deployment.collectJarHashes(listStartedModules())).isEmpty()) {
+    if (areAllSynced || listUnsyncedHashes(listStartedModules()).isEmpty()) {
       maxPosition = null;
       hasInitialJars = true;
     } else if (maxPosition == null) {
@@ -93,7 +91,8 @@ final class ArchivedJars {
 
   /** Makes a member's approval of the pending swap depend on the writes of its jars. */
   SwapPreparation restrictPreparation(SwapPreparation preparation, Peer self) {
-    List<String> hashes = listUnsyncedHashes(pendingHashes);
+    List<String> hashes =
+        listUnsyncedHashes(deployment.pendingSwap().map(PendingSwap::modules).orElse(List.of()));
     if (preparation.result() != SwapPreparation.Result.PREPARED
         || hashes.stream()
             .map(writes::get)
@@ -119,8 +118,8 @@ final class ArchivedJars {
         .toList();
   }
 
-  private List<String> listUnsyncedHashes(Set<String> hashes) {
-    return hashes.stream()
+  private List<String> listUnsyncedHashes(List<ModuleSpec> modules) {
+    return Deployment.collectJarHashes(modules).stream()
         .filter(retainedHashes::contains)
         .filter(hash -> !writes.containsKey(hash) || !writes.get(hash).isSynced())
         .toList();
@@ -147,9 +146,6 @@ final class ArchivedJars {
           hash, (_, write) -> write.isAccepted() || write.isSynced() ? write : null);
     }
     deployment = latest;
-    pendingHashes =
-        Deployment.collectJarHashes(
-            latest.pendingSwap().map(PendingSwap::modules).orElse(List.of()));
     boolean isDryRun =
         latest
             .pendingSwap()

@@ -89,8 +89,6 @@ final class GapFetcher {
     clock = context.require(Clock.SERVICE);
     timer = new Timer(context, this::resumeFetching);
     pollTimer = new Timer(context, this::fetchNextBatch);
-    reader.setSpool(spool);
-    proxyReader.setSpool(spool);
     proxyReader.disableDecompression();
     backlog.countFetchedMessages(local.counters().register("history_messages_fetched"));
   }
@@ -111,6 +109,12 @@ final class GapFetcher {
 
   boolean hasLostGap() {
     return hasLostGap;
+  }
+
+  /** Tells whether the next slot of the gap has not arrived for a second. */
+  boolean isAwaitingHistory() {
+    return attemptedSlot >= 0
+        && clock.getNanos() - firstAttemptNanos > TIMING.toleratedPauseNanos();
   }
 
   /** Frees the proxy's entries. Called when the member terminates. */

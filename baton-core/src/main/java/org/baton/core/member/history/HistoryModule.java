@@ -27,6 +27,7 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
+import org.baton.core.state.Generation;
 
 /** Serves this member's part of the history, and fetches what its application or archive lacks. */
 public final class HistoryModule implements ProtocolModule, OwnNode.Events {
@@ -50,13 +51,20 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
 
   private final EntryWorker worker;
   private final SpoolReader spool;
+  private final SpoolWriter spoolWriter;
   private final Clock clock;
   private final List<HistoryReader> readers = new ArrayList<>();
+  private final List<HistoryClient> spoolClients = new ArrayList<>();
   private final GapFetcher fetcher;
   private final KeeperBackfill keeperBackfill;
 
   private final Optional<DiskParts> diskParts;
   private List<Peer> sources = List.of();
+  private List<Peer> spoolHolders = List.of();
+
+  /** Null unless this member has entered a group with archives. */
+  private @Nullable Generation spoolGeneration;
+
   private boolean hasEntered;
   private @Nullable CheckpointReplay checkpointReplay;
 
@@ -66,12 +74,14 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
       Executor protocolExecutor,
       CatchUpPort backlog,
       MemoryHistory memoryHistory,
+      SpoolWriter spoolWriter,
       HistoryFeed feed,
       Optional<HistoryRetention> retention,
       Consumer<Termination> terminator) {
     this.local = local;
 
     this.memoryHistory = memoryHistory;
+    this.spoolWriter = spoolWriter;
     this.feed = feed;
     clock = context.require(Clock.SERVICE);
     node = context.require(OwnNode.SERVICE);
@@ -100,7 +110,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             context,
             local,
             backlog,
-            this::createReader,
+            this::createGapReader,
             worker,
             spool,
             node::openCache,
@@ -121,6 +131,13 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
         new HistoryReader(local, new HistoryClient(clock, transfer, Priority.FOREGROUND), worker);
     reader.setSources(sources);
     readers.add(reader);
+    return reader;
+  }
+
+  private HistoryReader createGapReader() {
+    HistoryReader reader = createReader();
+    spoolClients.add(new HistoryClient(clock, transfer, Priority.FOREGROUND));
+    reader.setSpools(spool, spoolClients.getLast());
     return reader;
   }
 
@@ -155,6 +172,11 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     return fetcher.hasLostGap();
   }
 
+  /** See {@link MemberReport.Details#isAwaitingHistory}. */
+  public boolean isAwaitingHistory() {
+    return fetcher.isAwaitingHistory();
+  }
+
   /** Frees the history in memory, and the spooled files. Called when the member terminates. */
   public void close() {
     worker.close();
@@ -162,6 +184,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     readers.forEach(HistoryReader::discardBatches);
     transfer.close();
     memoryHistory.close();
+    spoolWriter.close();
     feed.close();
     Optional.ofNullable(checkpointReplay).ifPresent(CheckpointReplay::close);
   }
@@ -183,6 +206,12 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
       readers.forEach(it -> it.setSources(sources));
       backfillClient.setSources(sources.stream().filter(it -> !it.equals(local.self())).toList());
     }
+    List<Peer> holders = HistorySources.listSpoolHolders(state, local.self());
+    if (!holders.equals(spoolHolders)) {
+      spoolHolders = holders;
+      spoolClients.forEach(it -> it.setSources(holders));
+    }
+    spoolGeneration = state.durability().map(Durability::identifyGeneration).orElse(null);
     Durability durability = state.durability().orElse(null);
     keeperBackfill.setLongKeeper(
         durability == null
@@ -206,9 +235,12 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
       return diskParts.get().exporter().prepareSegment(segment);
     }
     HistoryStore store = diskParts.<HistoryStore>map(DiskParts::exporter).orElse(memoryHistory);
+    Generation generation = spoolGeneration;
     return output -> {
+      var data = new DataOutputStream(output);
       if (!(request instanceof HistoryRequest.Entries entries
-          && store.exportEntries(entries, new DataOutputStream(output)))) {
+          && (store.exportEntries(entries, data)
+              || (entries.generation().equals(generation) && (spoolWriter.exportEntries(entries, data) || spool.exportEntries(entries, data)))))) {
         output.write(0);
       }
     };

@@ -101,6 +101,11 @@ public final class HistoryReader {
   private @Nullable Callbacks callbacks;
   private @Nullable SpoolReader spool;
 
+  /** Asks {@link HistorySources#listSpoolHolders}: in a memory-only group first, otherwise last. */
+  private @Nullable HistoryClient spoolClient;
+
+  private boolean prefersRemoteSpools;
+
   HistoryReader(LocalMember local, HistoryClient client, EntryWorker worker) {
     this.worker = worker;
     platform = local.platform();
@@ -125,8 +130,9 @@ public final class HistoryReader {
    * Asks the sources only for what {@code value} lacks. A batch of the spool is read to its end,
    * even beyond a read's {@code lastSlot}.
    */
-  void setSpool(SpoolReader value) {
+  void setSpools(SpoolReader value, HistoryClient client) {
     spool = value;
+    spoolClient = client;
   }
 
   /** Leaves the blocks of later entries as their source has them. */
@@ -173,8 +179,7 @@ public final class HistoryReader {
     batches.forEach(Batch::releaseEntries);
     batches.clear();
     nextStart = null;
-    isDownloading = false;
-    pipeline.discardRequests();
+    discardRequests();
   }
 
   private void continueReading() {
@@ -188,6 +193,7 @@ public final class HistoryReader {
         // The source's copy is damaged, or this member has run out of memory.
         discardBatches();
         pipeline.selectNextSource();
+        Optional.ofNullable(spoolClient).ifPresent(HistoryClient::selectNextSource);
       }
     }
     if (!isDownloading
@@ -225,25 +231,63 @@ public final class HistoryReader {
 
   private void requestBatch(HistoryStart start, long endSlot) {
     isDownloading = true;
+    if (hasSpoolHolders() && (prefersRemoteSpools || generation.equals(MEMORY_ONLY))) {
+      requestFromSpools(start, endSlot, _ -> requestFromSources(start, endSlot));
+    } else {
+      requestFromSources(start, endSlot);
+    }
+  }
+
+  private boolean hasSpoolHolders() {
+    return spoolClient != null && spoolClient.hasSource();
+  }
+
+  private void requestFromSources(HistoryStart start, long endSlot) {
     pipeline.fetchBatch(
         generation,
         start,
         endSlot,
-        reply -> {
-          isDownloading = false;
-          nextStart = HistoryStart.after(reply.getEnd());
-          decodeBatch(new Batch(start, reply.getEnd()), () -> reply);
-          continueReading();
-        },
+        reply -> acceptReply(start, reply),
         failure -> {
-          isDownloading = false;
-          nextStart = null;
-          Callbacks waiting = callbacks;
-          if (waiting != null && batches.isEmpty()) {
-            callbacks = null;
-            waiting.onFailure().accept(failure);
+          if (failure == HistoryFailure.NOT_RETAINED
+              && hasSpoolHolders()
+              && !generation.equals(MEMORY_ONLY)) {
+            requestFromSpools(start, endSlot, this::reportFailure);
+          } else {
+            reportFailure(failure);
           }
         });
+  }
+
+  private void requestFromSpools(
+      HistoryStart start, long endSlot, Consumer<HistoryFailure> onFailure) {
+    prefersRemoteSpools = false;
+    requireNonNull(spoolClient)
+        .sendRequest(
+            new HistoryRequest.Entries(generation, start, endSlot, maxBatchBytes),
+            (input, _) -> {
+              var reply = new EntryBatch(input, start);
+              prefersRemoteSpools = true;
+              acceptReply(start, reply);
+            },
+            onFailure);
+  }
+
+  private void acceptReply(HistoryStart start, EntryBatch reply) {
+    isDownloading = false;
+    nextStart = HistoryStart.after(reply.getEnd());
+    decodeBatch(new Batch(start, reply.getEnd()), () -> reply);
+    continueReading();
+  }
+
+  private void reportFailure(HistoryFailure failure) {
+    isDownloading = false;
+    nextStart = null;
+    Callbacks waiting = callbacks;
+    if (waiting != null && batches.isEmpty()) {
+      callbacks = null;
+      waiting.onFailure().accept(failure);
+    }
   }
 
   private void decodeBatch(Batch batch, ReplyOpener opener) {
@@ -287,7 +331,12 @@ public final class HistoryReader {
     }
     batch.end = end;
     nextStart = HistoryStart.after(end);
+    discardRequests();
+  }
+
+  private void discardRequests() {
     isDownloading = false;
     pipeline.discardRequests();
+    Optional.ofNullable(spoolClient).ifPresent(HistoryClient::cancelRequests);
   }
 }

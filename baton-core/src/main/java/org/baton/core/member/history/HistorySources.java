@@ -14,6 +14,7 @@ import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
 import org.baton.core.state.ViewRecord;
+import java.util.Optional;
 
 /** Lists the members that may hold history, in the order in which this member asks them. */
 final class HistorySources {
@@ -62,6 +63,24 @@ final class HistorySources {
   static boolean queuesRequests(GroupState state) {
     return state.features().releases().stream()
         .allMatch(it -> it.release().maxLevel() >= MIN_QUEUING_LEVEL);
+  }
+
+  /**
+   * Lists a member of each node, for its spool: the own node's, and then the demoted ones. In a
+   * memory-only group, the own delegate's {@link MemoryHistory} takes the place of the spool.
+   */
+  static List<Peer> listSpoolHolders(GroupState state, Peer self) {
+    if (state.durability().isEmpty()) {
+      return state.membership().findNodeOf(self.id()).map(Node::delegate).stream().toList();
+    }
+    Set<Peer> demoted = Set.copyOf(state.membership().roles().demoted());
+    return state.membership().nodes().stream()
+        .sorted(
+            Comparator.comparing((Node it) -> !it.contains(self.id()))
+                .thenComparing(it -> !demoted.contains(it.delegate())))
+        .map(Node::delegate)
+        .filter(it -> !it.equals(self))
+        .toList();
   }
 
   private static Predicate<Peer> matchFormerArchives(Durability durability) {

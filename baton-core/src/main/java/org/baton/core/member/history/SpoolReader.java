@@ -9,9 +9,10 @@ import org.baton.core.memory.NodeSpool;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.jspecify.annotations.Nullable;
+import java.io.DataOutputStream;
 
 /** The part of the history that this member's node has in its {@link NodeSpool}. Thread-safe. */
-final class SpoolReader {
+final class SpoolReader implements HistoryStore {
   private final Supplier<NodeSpool> spoolSupplier;
   private final ByteBufAllocator allocator;
   private final Counters.Counter readBytes;
@@ -61,6 +62,21 @@ final class SpoolReader {
         throw e;
       }
     }
+  }
+
+  /** The caller has checked the request's generation. */
+  @Override
+  public boolean exportEntries(HistoryRequest.Entries request, DataOutputStream output)
+      throws IOException {
+    NodeSpool.Batch batch = findBatch(request.start().afterSlot());
+    if (batch == null) {
+      return false;
+    }
+    try (InputStream reply =
+        openReply(batch, request.start(), request.lastSlot(), request.getLimitBytes())) {
+      reply.transferTo(output);
+    }
+    return true;
   }
 
   private InputStream openReply(

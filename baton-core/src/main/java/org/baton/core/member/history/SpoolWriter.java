@@ -25,6 +25,8 @@ import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import java.io.DataOutputStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps the durable slots on the host until its members have consumed them, so that no laggard
@@ -32,7 +34,7 @@ import org.slf4j.Logger;
  * copies nothing. It writes them to the {@link NodeSpool} only if a member lags by half of the log,
  * or has dropped them. See journal/decisions/spool.md. Thread-safe.
  */
-public final class SpoolWriter {
+public final class SpoolWriter implements HistoryStore {
   private static final Logger LOG = PlainTextLogger.getLogger(SpoolWriter.class);
 
   /** Bounds both the size of a batch's file, and the objects into which a reader decodes it. */
@@ -62,6 +64,10 @@ public final class SpoolWriter {
   private final Counters.Counter omittedSlots;
   private final ReportCodec reportCodec = new ReportCodec();
   private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
+
+  /** The task owns these entries, which precede the pending ones. */
+  private List<PendingEntry> writingEntries = List.of();
+
   private long pendingMemoryBytes;
   private long pendingLogBytes;
 
@@ -76,6 +82,9 @@ public final class SpoolWriter {
    * request could then end at no entry. Guarded by the caller of {@link #append}.
    */
   private boolean hasSeenArchivedSlot;
+
+  /** A member of another node has asked for the slots up to this one. */
+  private long requestedSlot;
 
   /** The last archived slot that this member has seen as the delegate. */
   private long lastSlot;
@@ -143,8 +152,30 @@ public final class SpoolWriter {
     }
   }
 
+  /** Serves the entries that no file has yet. The caller has checked the request's generation. */
+  @Override
+  public boolean exportEntries(HistoryRequest.Entries request, DataOutputStream output)
+      throws IOException {
+    PendingEntry entry = retainEntryAt(request);
+    if (entry == null) {
+      return false;
+    }
+    try {
+      KeptEntries.Entry encoded = encodeEntry(entry);
+      try {
+        KeptEntries.writeHeader(List.of(encoded), output);
+        encoded.bytes().readBytes(output, encoded.bytes().readableBytes());
+      } finally {
+        encoded.bytes().release();
+      }
+    } finally {
+      entry.releaseBlocks();
+    }
+    return true;
+  }
+
   /** Frees the pending entries for good. */
-  public synchronized void close() {
+  synchronized void close() {
     closed = true;
     while (!pendingEntries.isEmpty()) {
       removeOldestEntry().releaseBlocks();
@@ -179,6 +210,22 @@ public final class SpoolWriter {
     }
   }
 
+  /** Has the following entries written, so that the next request gets a whole batch. */
+  private synchronized @Nullable PendingEntry retainEntryAt(HistoryRequest.Entries request) {
+    PendingEntry entry =
+        Stream.concat(writingEntries.stream(), pendingEntries.stream())
+            .filter(it -> request.start().skips(it.previous()))
+            .filter(it -> !request.start().skips(it.position()))
+            .filter(it -> it.position().slotIndex() <= request.lastSlot())
+            .findFirst()
+            .orElse(null);
+    if (entry != null) {
+      entry.blocks().forEach(Block::retain);
+      requestedSlot = Math.max(requestedSlot, Math.min(request.lastSlot(), lastSlot));
+    }
+    return entry;
+  }
+
   private void readReports(NodeMemory memory) {
     consumedSlot = Long.MAX_VALUE;
     droppedSlot = 0;
@@ -211,7 +258,7 @@ public final class SpoolWriter {
       return false;
     }
     long logBytes = memorySupplier.get().getLogCapacityBytes();
-    return pendingEntries.element().position().slotIndex() <= droppedSlot
+    return pendingEntries.element().position().slotIndex() <= Math.max(droppedSlot, requestedSlot)
         || pendingMemoryBytes > getMaxPendingBytes()
         || (logBytes > 0 && pendingLogBytes > logBytes / 2);
   }
@@ -257,7 +304,13 @@ public final class SpoolWriter {
     } while (byteCount < BATCH_BYTES
         && !pendingEntries.isEmpty()
         && pendingEntries.element().previous().equals(batch.getLast().position()));
+    writingEntries = batch;
     return batch;
+  }
+
+  private synchronized void releaseWrittenEntries() {
+    writingEntries.forEach(PendingEntry::releaseBlocks);
+    writingEntries = List.of();
   }
 
   /** A full spool omits the newest slots, because the members need the oldest ones first. */
@@ -277,25 +330,16 @@ public final class SpoolWriter {
               e.toString());
         }
       } finally {
-        batch.forEach(PendingEntry::releaseBlocks);
+        releaseWrittenEntries();
       }
       omittedSlots.add(isWritten ? 0 : batch.size());
     }
   }
 
   private boolean tryWriteBatch(NodeSpool spool, List<PendingEntry> batch) throws IOException {
-    ByteBufAllocator allocator = platform.getNetwork().getAllocator();
     List<KeptEntries.Entry> entries = new ArrayList<>();
     try {
-      for (PendingEntry entry : batch) {
-        List<ByteBuffer> blocks = entry.blocks().stream().map(Block::sliceBytes).toList();
-        ByteBuffer payload = ByteBuffer.wrap(entry.slot().encode());
-        entries.add(
-            new KeptEntries.Entry(
-                entry.previous(),
-                entry.position(),
-                EntryBatch.encodeEntry(entry.position(), blocks, payload, allocator)));
-      }
+      batch.forEach(entry -> entries.add(encodeEntry(entry)));
       boolean isWritten = SpoolFile.tryWriteEntries(spool, entries);
       writtenBytes.add(
           isWritten ? entries.stream().mapToLong(it -> it.bytes().readableBytes()).sum() : 0);
@@ -303,5 +347,15 @@ public final class SpoolWriter {
     } finally {
       entries.forEach(it -> it.bytes().release());
     }
+  }
+
+  private KeptEntries.Entry encodeEntry(PendingEntry entry) {
+    List<ByteBuffer> blocks = entry.blocks().stream().map(Block::sliceBytes).toList();
+    ByteBuffer payload = ByteBuffer.wrap(entry.slot().encode());
+    ByteBufAllocator allocator = platform.getNetwork().getAllocator();
+    return new KeptEntries.Entry(
+        entry.previous(),
+        entry.position(),
+        EntryBatch.encodeEntry(entry.position(), blocks, payload, allocator));
   }
 }

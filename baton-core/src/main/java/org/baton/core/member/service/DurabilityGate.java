@@ -147,8 +147,7 @@ public final class DurabilityGate {
     }
     names.restore(gap.names());
     output.onOwnersChanged(names, true);
-    // A provisional generation makes no callback, and no source may have its slots.
-    output.skipTo(position, state.isProvisional() ? 0 : gap.archivedSlot());
+    output.skipTo(position, gap.archivedSlot());
     return state
         .membership()
         .findDeparture(self.id())

@@ -192,7 +192,9 @@ final class LagPolicy {
           || (!hasArchives && timeFraction > 1)
           || (historyUsage > EVICTION_USAGE && lagNanos > MIN_EVICTION_LAG_NANOS)) {
         String reason =
-            "it lags by %d ms and %d bytes"
+            (report.isAwaitingHistory()
+                    ? "no member that may hold its next message has sent it, so it lags by %d ms and %d bytes"
+                    : "it lags by %d ms and %d bytes")
                 .formatted(NANOSECONDS.toMillis(lag.nanos()), lag.byteCount());
         removals.add(new Removal(entry.getKey(), false, reason));
       }

@@ -118,7 +118,8 @@ public final class HealthModule implements ProtocolModule, Group.Events {
                 status.executedSlot(),
                 status.retainedBytes(),
                 status.getMaxWindowBytes(),
-                report.details().hasLostGap()));
+                report.details().hasLostGap(),
+                report.details().isAwaitingHistory()));
       }
     }
     inspector.recordSuspicions(node, status);

@@ -15,7 +15,7 @@ import org.baton.spi.Roster;
  * Leaves the blocks in the node's log compressed while the node or all of its members lag. The
  * members then read them from the spool, where other threads decompress them once. That spares a
  * starved delegate most of its work, so it can keep the blocks that it has received instead of
- * skipping them. See journal/decisions/spool.md.
+ * skipping them. It also tells the followers that a takeover would be premature. See journal/decisions/spool.md.
  */
 public final class DecompressionPolicy implements Group.Events {
   private static final long MAX_NODE_LAG_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
@@ -25,6 +25,9 @@ public final class DecompressionPolicy implements Group.Events {
 
   /** A smaller part of the log takes a delegate little time, however old it is. */
   private static final int NODE_BACKLOG_DIVISOR = 16;
+
+  /** A demoted node counts as lagging for 10 s after a late checkpoint. */
+  private static final int SLOW_CHECKPOINT_COUNT = 100;
 
   private static final int SAMPLES_PER_BACKLOG = 16;
 
@@ -41,7 +44,11 @@ public final class DecompressionPolicy implements Group.Events {
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
 
   private boolean hasArchives;
+  private boolean isDemoted;
   private boolean isNodeLagging;
+
+  /** Counts down from the last checkpoint that this node has executed late. */
+  private int slowCheckpointCount;
 
   public DecompressionPolicy(ModuleContext context, NodeLog log, LongSupplier nodeLagNanos) {
     this.log = log;
@@ -49,11 +56,15 @@ public final class DecompressionPolicy implements Group.Events {
     group = context.require(Group.SERVICE);
     lanes = context.require(Lanes.SERVICE);
     members = context.require(NodeMembers.SERVICE);
+    slowCheckpointCount = log.getMemory().isLagging() ? SLOW_CHECKPOINT_COUNT : 0;
   }
 
   @Override
   public void onState(GroupState state, Roster roster) {
     hasArchives = state.durability().isPresent();
+    isDemoted =
+        state.membership().roles().demoted().stream()
+            .anyMatch(it -> it.id() == members.getDelegateId());
   }
 
   @Override
@@ -65,6 +76,7 @@ public final class DecompressionPolicy implements Group.Events {
             ? lagNanos > 0
             : lagNanos > MAX_NODE_LAG_NANOS
                 && lanes.getStatistics().retainedBytes() > logBytes / NODE_BACKLOG_DIVISOR;
+    slowCheckpointCount = lagNanos > 0 ? SLOW_CHECKPOINT_COUNT : Math.max(slowCheckpointCount - 1, 0);
     long distantSlot = recordSample(logBytes / MEMBER_BACKLOG_DIVISOR);
     setLagging(hasArchives && (isNodeLagging || haveAllMembersLaggedSince(distantSlot)));
   }
@@ -82,7 +94,7 @@ public final class DecompressionPolicy implements Group.Events {
 
   private void setLagging(boolean isLagging) {
     log.setDecompressing(!isLagging);
-    log.getMemory().setLagging(isLagging);
+    log.getMemory().setLagging(isLagging || (isDemoted && slowCheckpointCount > 0));
   }
 
   /** Returns the last checkpoint that over {@code backlogBytes} follow, or 0. */
