@@ -16,8 +16,8 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
-import org.junit.jupiter.api.Test;
 import org.baton.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 /**
  * Two of six applications lag by more than their members' memory. The other four members crash,
@@ -107,7 +107,8 @@ final class LostGapTest {
   @Test
   @KnownIssue(
       value = "H80: a member whose node has skipped is evicted when no survivor has its gap",
-      failure = "\\[evictions\\] Expecting empty but was: \\[\"no member retains its next message\"\\]")
+      failure =
+          "\\[evictions\\] Expecting empty but was: \\[\"no member retains its next message\"\\]")
   void memberWhoseNodeHasSkippedOutlivesTheLossOfAMinority() {
     assertThat(skipAndCrashArchives(false)).as("evictions").isEmpty();
   }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.baton.core.memory.InProcessSpoolStorage;
 import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
@@ -17,7 +18,6 @@ import org.baton.simulator.platform.SeededRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.Function;
 
 /** The applications of a host without an archive lag by several times its log and their memory. */
 class SpoolTest {
@@ -88,7 +88,9 @@ class SpoolTest {
   @Test
   void hostOfAMemoryOnlyGroupReadsFromItsOwnDelegate() {
     ClusterSettings settings =
-        ClusterSettings.of(3 * HOST_COUNT).withHostCount(HOST_COUNT).withBuffers(4 << 20, 256 << 20);
+        ClusterSettings.of(3 * HOST_COUNT)
+            .withHostCount(HOST_COUNT)
+            .withBuffers(4 << 20, 256 << 20);
     runScript(
         settings,
         cluster -> {

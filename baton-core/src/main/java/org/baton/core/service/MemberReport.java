@@ -54,7 +54,8 @@ public record MemberReport(
       @Since(2) long tickIntervalNanos,
       @Since(3) boolean isAwaitingHistory) {
     public static final Details INITIAL =
-        new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0, false, false, 0, false);
+        new Details(
+            false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0, false, false, 0, false);
   }
 
   public boolean hasDroppedSlots() {

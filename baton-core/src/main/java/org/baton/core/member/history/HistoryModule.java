@@ -17,6 +17,7 @@ import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.FileTransfer.Priority;
 import org.baton.core.service.MemberReport;
 import org.baton.core.state.Durability;
+import org.baton.core.state.Generation;
 import org.baton.core.state.GroupState;
 import org.baton.core.storage.record.ArchivedSlot;
 import org.baton.core.storage.record.HistoryRetention;
@@ -27,7 +28,6 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
-import org.baton.core.state.Generation;
 
 /** Serves this member's part of the history, and fetches what its application or archive lacks. */
 public final class HistoryModule implements ProtocolModule, OwnNode.Events {
@@ -240,7 +240,9 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
       var data = new DataOutputStream(output);
       if (!(request instanceof HistoryRequest.Entries entries
           && (store.exportEntries(entries, data)
-              || (entries.generation().equals(generation) && (spoolWriter.exportEntries(entries, data) || spool.exportEntries(entries, data)))))) {
+              || (entries.generation().equals(generation)
+                  && (spoolWriter.exportEntries(entries, data)
+                      || spool.exportEntries(entries, data)))))) {
         output.write(0);
       }
     };

@@ -14,7 +14,6 @@ import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
 import org.baton.core.state.ViewRecord;
-import java.util.Optional;
 
 /** Lists the members that may hold history, in the order in which this member asks them. */
 final class HistorySources {

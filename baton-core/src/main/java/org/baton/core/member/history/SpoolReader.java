@@ -1,6 +1,7 @@
 package org.baton.core.member.history;
 
 import io.netty.buffer.ByteBufAllocator;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.Supplier;
@@ -9,7 +10,6 @@ import org.baton.core.memory.NodeSpool;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.jspecify.annotations.Nullable;
-import java.io.DataOutputStream;
 
 /** The part of the history that this member's node has in its {@link NodeSpool}. Thread-safe. */
 final class SpoolReader implements HistoryStore {

@@ -1,6 +1,7 @@
 package org.baton.core.member.history;
 
 import io.netty.buffer.ByteBufAllocator;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.baton.core.block.Block;
 import org.baton.core.memory.MemberSlot;
 import org.baton.core.memory.NodeMemory;
@@ -25,8 +27,6 @@ import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import java.io.DataOutputStream;
-import java.util.stream.Stream;
 
 /**
  * Keeps the durable slots on the host until its members have consumed them, so that no laggard

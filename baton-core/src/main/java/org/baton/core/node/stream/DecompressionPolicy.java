@@ -15,7 +15,8 @@ import org.baton.spi.Roster;
  * Leaves the blocks in the node's log compressed while the node or all of its members lag. The
  * members then read them from the spool, where other threads decompress them once. That spares a
  * starved delegate most of its work, so it can keep the blocks that it has received instead of
- * skipping them. It also tells the followers that a takeover would be premature. See journal/decisions/spool.md.
+ * skipping them. It also tells the followers that a takeover would be premature. See
+ * journal/decisions/spool.md.
  */
 public final class DecompressionPolicy implements Group.Events {
   private static final long MAX_NODE_LAG_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
@@ -76,7 +77,8 @@ public final class DecompressionPolicy implements Group.Events {
             ? lagNanos > 0
             : lagNanos > MAX_NODE_LAG_NANOS
                 && lanes.getStatistics().retainedBytes() > logBytes / NODE_BACKLOG_DIVISOR;
-    slowCheckpointCount = lagNanos > 0 ? SLOW_CHECKPOINT_COUNT : Math.max(slowCheckpointCount - 1, 0);
+    slowCheckpointCount =
+        lagNanos > 0 ? SLOW_CHECKPOINT_COUNT : Math.max(slowCheckpointCount - 1, 0);
     long distantSlot = recordSample(logBytes / MEMBER_BACKLOG_DIVISOR);
     setLagging(hasArchives && (isNodeLagging || haveAllMembersLaggedSince(distantSlot)));
   }

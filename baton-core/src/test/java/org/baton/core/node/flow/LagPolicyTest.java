@@ -112,6 +112,13 @@ class LagPolicyTest {
     long limitBytes = id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
 
     return new VoterProgress(
-        consumedSlot, index, 0, executedSlot, 1000 * (slot - executedSlot), limitBytes, false, false);
+        consumedSlot,
+        index,
+        0,
+        executedSlot,
+        1000 * (slot - executedSlot),
+        limitBytes,
+        false,
+        false);
   }
 }
