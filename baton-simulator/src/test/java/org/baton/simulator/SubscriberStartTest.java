@@ -333,7 +333,8 @@ class SubscriberStartTest {
   }
 
   private static Subscription subscribeFromOldest(Cluster cluster) {
-    return cluster.getReaders().subscribe(cluster.listActive(), SubscriptionStart.oldest());
+    // A holder among the seeds could be asked although no member names it.
+    return cluster.getReaders().subscribe(listArchiving(cluster), SubscriptionStart.oldest());
   }
 
   private static long getLastIndex(Cluster cluster) {
