@@ -33,6 +33,7 @@ final class LateSenderTest {
     final SimulatedMember sender;
     final List<SimulatedMember> lateMembers;
     final Random random = new Random(1);
+    int senderPayloadBytes = PAYLOAD_BYTES;
     int refusalCount;
     int deliveredCount;
     long maxLatencyNanos;
@@ -84,7 +85,7 @@ final class LateSenderTest {
     }
 
     private void sendMessage() {
-      byte[] payload = new byte[PAYLOAD_BYTES];
+      byte[] payload = new byte[senderPayloadBytes];
       random.nextBytes(payload);
       ByteBuffer.wrap(payload).putLong(cluster.getWorld().getNanos());
       refusalCount += sender.send(payload) < 0 ? 1 : 0;
@@ -195,6 +196,28 @@ final class LateSenderTest {
           assertThat(byteCount[0])
               .as("bytes, of 5 MB that are new")
               .isBetween(4_900_000L, 6_500_000L);
+        });
+  }
+
+  /** Each message is a run, and up to four are sent during a turn of the delegate. */
+  @Test
+  void starvedDelegateTakesSeveralRunsOfASenderInATurn() {
+    runGroup(
+        32 << 20,
+        group -> {
+          Cluster cluster = group.cluster;
+          for (SimulatedMember member : group.lateMembers) {
+            if (cluster.listDelegates().contains(member)) {
+              member.getProcess().exhaustTurnBudget();
+              cluster
+                  .getFaults()
+                  .starve(member, Duration.ofMillis(40), Duration.ofMillis(LOAD_MILLIS));
+            }
+          }
+          group.senderPayloadBytes = 70_000;
+          group.startLoad(10, 0);
+
+          assertThat(group.measureMaxLatency()).isLessThan(Duration.ofMillis(200));
         });
   }
 

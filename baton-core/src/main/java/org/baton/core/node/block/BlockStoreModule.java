@@ -193,8 +193,12 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     if (writerPeer.equals(self)) {
       writer.append(wrapped);
     } else if (isLeaf || wrapped.getByteCount() >= MIN_COMPRESSED_RUN_BYTES) {
+      // A worker's result would wait for the next turn, which on a starved leaf is long.
       outgoingRuns.addTask(
           wrapped.getByteCount(),
+          (isLeaf && turnBudget.isExhausted())
+              ? Runnable::run
+              : workers.getExecutor(wrapped.getByteCount()),
           () -> runCompression.packBlock(wrapped),
           packed -> sendRuns(writerPeer, packed.block()));
     } else {

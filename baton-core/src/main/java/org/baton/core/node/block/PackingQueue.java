@@ -2,6 +2,7 @@ package org.baton.core.node.block;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.baton.core.block.PackedBlock;
@@ -37,7 +38,16 @@ final class PackingQueue {
    * the result, or returns false if the result must wait.
    */
   void addTask(int inputBytes, Supplier<PackedBlock> packer, Predicate<PackedBlock> output) {
-    var result = CompletableFuture.supplyAsync(packer, workers.getExecutor(inputBytes));
+    addTask(inputBytes, workers.getExecutor(inputBytes), packer, output);
+  }
+
+  /** Like {@link #addTask(int, Supplier, Predicate)}, on {@code executor}. */
+  void addTask(
+      int inputBytes,
+      Executor executor,
+      Supplier<PackedBlock> packer,
+      Predicate<PackedBlock> output) {
+    var result = CompletableFuture.supplyAsync(packer, executor);
     tasks.add(new Task(inputBytes, result, output));
     byteCount += inputBytes;
     if (!result.isDone()) {

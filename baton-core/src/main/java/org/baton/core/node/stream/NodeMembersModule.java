@@ -12,9 +12,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.baton.core.block.SealedRun;
+import org.baton.core.credit.CostLedger;
 import org.baton.core.memory.MemberSlot;
 import org.baton.core.memory.MessageRing;
 import org.baton.core.service.DelegatePort;
@@ -34,6 +35,12 @@ import org.baton.spi.ProtocolModule;
 
 /** Receives the reports, requests, runs and acknowledgements of this node's members. */
 public final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Events {
+  /**
+   * What one poll takes from the run rings even after the turn's budget. A starved delegate spends
+   * every budget on its input, and one run per turn would not carry a busy sender.
+   */
+  private static final long MIN_RUN_COST_PER_POLL = 4 << 20;
+
   /** Another member of this node, with its last report. */
   private static final class FollowerEntry {
     final MemberSlot slot;
@@ -87,7 +94,10 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
       drainRing(
           slot,
           slot.getRequestRing(),
-          message -> acceptRequest(slot.getMemberId(), RingMessages.decodeRequest(message)));
+          message -> {
+            acceptRequest(slot.getMemberId(), RingMessages.decodeRequest(message));
+            return !local.turnBudget().isExhausted();
+          });
       if (local.turnBudget().isExhausted() && !slot.getRequestRing().isEmpty() && slot.isAlive()) {
         nodeLog.getMemory().signalDelegate();
       }
@@ -106,27 +116,25 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
   }
 
   private void takeRunsInto(List<SealedRun> runs) {
+    long[] takenCost = {0};
     for (FollowerEntry follower : followers.values()) {
       MemberSlot slot = follower.slot;
       drainRing(
           slot,
           slot.getRunRing(),
-          message -> runs.add(SealedRun.readFrom(slot.getMemberId(), message)));
+          message -> {
+            SealedRun run = SealedRun.readFrom(slot.getMemberId(), message);
+            runs.add(run);
+            takenCost[0] += CostLedger.computeCost(run.getMessageCount(), run.getByteCount());
+            return takenCost[0] < MIN_RUN_COST_PER_POLL || !local.turnBudget().isExhausted();
+          });
     }
   }
 
-  private void drainRing(MemberSlot sender, MessageRing ring, Consumer<ByteBuf> handler) {
+  /** Stops after a message for which {@code handler} returns false. */
+  private void drainRing(MemberSlot sender, MessageRing ring, Predicate<ByteBuf> handler) {
     if (!ring.isEmpty()) {
-      nodeLog
-          .getWriter()
-          .drainRing(
-              sender,
-              ring,
-              allocator,
-              message -> {
-                handler.accept(message);
-                return !local.turnBudget().isExhausted();
-              });
+      nodeLog.getWriter().drainRing(sender, ring, allocator, handler);
     }
   }
 
