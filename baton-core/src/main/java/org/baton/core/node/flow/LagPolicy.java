@@ -41,6 +41,9 @@ final class LagPolicy {
   /** A voter is evicted once it lags by this part of the history in memory. */
   private static final double EVICTION_USAGE = 0.75;
 
+  /** Limits how long a laggard's earlier rate counts. One that stops is skipped after this time. */
+  private static final long MAX_RATE_SURPLUS_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
+
   /** {@code awaitedIds} are the voters that the pace must not skip. */
   record Assessment(List<Removal> removals, Set<Long> awaitedIds) {}
 
@@ -52,8 +55,8 @@ final class LagPolicy {
     long reportNanos;
     long advanceNanos;
 
-    /** When the voter started to fall behind. */
-    long caughtUpNanos;
+    /** When a voter with exactly half of the rate would have started to fall this far behind. */
+    long halfRateStartNanos;
 
     /**
      * The rest of the blocks that were ordered when its node last executed a slot. The repair of
@@ -68,6 +71,18 @@ final class LagPolicy {
       this.report = report;
       queuedBytes = nodeLagBytes;
       advanceNanos = nowNanos;
+      halfRateStartNanos = nowNanos;
+    }
+
+    /** Returns whether the lag has recently grown by at most half of the time. */
+    boolean trackHalfRate(long lagNanos) {
+      long startNanos = reportNanos - 2 * lagNanos;
+      halfRateStartNanos =
+          Math.clamp(
+              halfRateStartNanos,
+              startNanos - MAX_RATE_SURPLUS_NANOS,
+              startNanos + MAX_RATE_SURPLUS_NANOS);
+      return halfRateStartNanos <= startNanos;
     }
   }
 
@@ -83,6 +98,11 @@ final class LagPolicy {
 
   /** When the log was last stalled, or most voters lagged. Lag until then evicts nobody. */
   private long groupLagNanos = Long.MIN_VALUE / 2;
+
+  /** The time in an overload, less the time outside one. */
+  private long overloadNanos;
+
+  private long assessmentNanos = Long.MAX_VALUE;
 
   LagPolicy(long historyBytes) {
     this.historyBytes = historyBytes;
@@ -161,9 +181,16 @@ final class LagPolicy {
 
   /**
    * In a lasting overload the slowest third always falls behind, and evicting it would only shrink
-   * the group. So senders then wait for a laggard that has at least half of the others' rate.
+   * the group. So senders then wait for a laggard that has at least half of the others' rate. They
+   * do not for a lag that is older than the overload: waiting fills the window, so any burst would
+   * tie the group to a host that is too slow for its usual load.
    */
   Assessment assessVoters(boolean isOverloaded, long nowNanos) {
+    long elapsedNanos = nowNanos - Math.min(assessmentNanos, nowNanos);
+    assessmentNanos = nowNanos;
+    overloadNanos =
+        Math.clamp(
+            overloadNanos + (isOverloaded ? elapsedNanos : -elapsedNanos), 0, RETENTION_NANOS);
     voters.values().removeIf(voter -> nowNanos - voter.reportNanos > MIN_EVICTION_LAG_NANOS);
     maxWindowBytes =
         voters.values().stream()
@@ -179,7 +206,6 @@ final class LagPolicy {
       Flow.Lag lag = getLag(report.consumedSlot(), voter.reportNanos);
       laggardCount += lag.nanos() > MIN_EVICTION_LAG_NANOS || report.hasLostGap() ? 1 : 0;
       if (lag.nanos() < CAUGHT_UP_LAG_NANOS) {
-        voter.caughtUpNanos = nowNanos - 2 * lag.nanos();
         voter.hasWarned = false;
       }
       long lagNanos = Math.min(lag.nanos(), nowNanos - groupLagNanos);
@@ -198,7 +224,10 @@ final class LagPolicy {
                 .formatted(NANOSECONDS.toMillis(lag.nanos()), lag.byteCount());
         removals.add(new Removal(entry.getKey(), false, reason));
       }
-      boolean hasHalfRate = 2 * lag.nanos() <= nowNanos - voter.caughtUpNanos;
+      boolean isWorthWaiting =
+          voter.trackHalfRate(lag.nanos())
+              && isOverloaded
+              && overloadNanos >= Math.min(lag.nanos(), RETENTION_NANOS / 2);
       boolean isAtRisk = Math.max(timeFraction, historyUsage / EVICTION_USAGE) > 0.5;
       if (isAtRisk && !voter.hasWarned && lagNanos > MIN_EVICTION_LAG_NANOS) {
         voter.hasWarned = true;
@@ -206,13 +235,13 @@ final class LagPolicy {
             "{} lags by {} ms, and is evicted if it falls out of the history; {}",
             membersById.get(entry.getKey()),
             NANOSECONDS.toMillis(lag.nanos()),
-            isOverloaded && hasHalfRate
+            isWorthWaiting
                 ? "the senders now wait for it"
                 : "lower the load, or give it more CPU time or bandwidth");
       }
       // A tolerated pause must not outlast a small history.
       if ((historyUsage > 0.5 && lagNanos < MIN_EVICTION_LAG_NANOS / 2)
-          || (isOverloaded && hasHalfRate && isAtRisk)) {
+          || (isWorthWaiting && isAtRisk)) {
         awaitedIds.add(entry.getKey());
       }
     }

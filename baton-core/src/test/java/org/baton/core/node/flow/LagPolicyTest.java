@@ -31,6 +31,9 @@ class LagPolicyTest {
   private long lastVoterRetentionBytes = Long.MAX_VALUE;
   private long historyBytes = Long.MAX_VALUE;
   private boolean isOverloaded;
+  private long overloadStartSlot;
+  private long laggardStopSlot = Long.MAX_VALUE;
+  private long firstReportSlot;
 
   LagPolicyTest(Laggard laggard) {
     this.laggard = laggard;
@@ -57,6 +60,32 @@ class LagPolicyTest {
     isOverloaded = overloaded;
 
     assertThat(assessAfter(1, ratePercent, seconds).awaitedIds()).hasSize(expectedCount);
+  }
+
+  @Test
+  void shortOverloadDoesNotWaitForAnOlderLag() {
+    isOverloaded = true;
+    overloadStartSlot = 780;
+
+    assertThat(assessAfter(1, 60, 80).awaitedIds()).isEmpty();
+  }
+
+  @Test
+  void overloadedGroupStopsWaitingForALaggardThatStops() {
+    isOverloaded = true;
+    laggardStopSlot = 1180;
+
+    assertThat(assessAfter(1, 70, 118).awaitedIds()).hasSize(1);
+    assertThat(assessAfter(1, 70, 120).awaitedIds()).isEmpty();
+  }
+
+  @Test
+  void voterThatLagsAtItsFirstReportIsJudgedByItsRateSinceThen() {
+    isOverloaded = true;
+    laggardStopSlot = 500;
+    firstReportSlot = 810;
+
+    assertThat(assessAfter(1, 100, 83).awaitedIds()).isEmpty();
   }
 
   @Test
@@ -95,17 +124,17 @@ class LagPolicyTest {
     for (long slot = 1; slot <= 10L * seconds; slot++) {
       long nowNanos = MILLISECONDS.toNanos(100 * slot);
       policy.recordCheckpoint(slot, 1000 * slot, nowNanos);
-      for (long id = 1; id <= VOTER_COUNT; id++) {
+      for (long id = 1; id <= VOTER_COUNT && slot >= firstReportSlot; id++) {
         policy.recordProgress(
             id, createProgress(id, slot, id <= slowCount, ratePercent), 1000 * slot, nowNanos);
       }
-      assessment = policy.assessVoters(isOverloaded, nowNanos);
+      assessment = policy.assessVoters(isOverloaded && slot >= overloadStartSlot, nowNanos);
     }
     return assessment;
   }
 
   private VoterProgress createProgress(long id, long slot, boolean isSlow, int ratePercent) {
-    long index = slot * (isSlow ? ratePercent : 100);
+    long index = isSlow ? Math.min(slot, laggardStopSlot) * ratePercent : 100 * slot;
     long consumedSlot = index / 100;
     long executedSlot = laggard == Laggard.NODE ? consumedSlot : slot;
 
