@@ -70,6 +70,31 @@ final class OutageTest {
         });
   }
 
+  /** A node sends a batch for each slot, of which a stalled log has ten a second at most. */
+  @Test
+  void stalledLogGetsFewBlocks() {
+    assertPasses(
+        1,
+        cluster -> {
+          sendSmallMessages(cluster, 100);
+          isolateLastHosts(cluster, HOST_COUNT / 2, Duration.ofSeconds(2));
+          sendSmallMessages(cluster, 100);
+          long startCount = cluster.sumCounter("blocks_written");
+          sendSmallMessages(cluster, 200);
+
+          assertThat(cluster.sumCounter("blocks_written") - startCount)
+              .isBetween(1L, 10L * HOST_COUNT);
+        });
+  }
+
+  /** Each round takes 5 ms, and has one message from every member. */
+  private static void sendSmallMessages(Cluster cluster, int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
+      cluster.getMembers().forEach(member -> assertThat(member.send(new byte[16])).isPositive());
+      cluster.runFor(Duration.ofMillis(5));
+    }
+  }
+
   /** The survivors need every vote, with whatever the outage has left in their logs. */
   @Test
   void majorityRemovesAMinorityThatCrashesAfterAnOutage() {

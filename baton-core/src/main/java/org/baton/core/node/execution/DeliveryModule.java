@@ -220,8 +220,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     finalState = saved.finalState().orElse(null);
     names.getTable().restore(new SenderNames(saved.nameOwners(), execution.filter().lastNumbers()));
     filter.restore(execution.filter(), saved.state().membership().voters(), lanes::getBlock);
-    Set<BlockId> openIds = new HashSet<>();
-    execution.filter().openBlocks().forEach(open -> openIds.add(open.id()));
+    Set<BlockId> openIds = execution.collectOpenIds();
     for (BlockId id : blockIds) {
       boolean isCut = id.sequence() <= lanePositions.getOrDefault(id.writerId(), 0L);
       if (isCut ? !openIds.contains(id) : !roster.isVoter(id.writerId())) {

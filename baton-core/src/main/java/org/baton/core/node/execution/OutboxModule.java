@@ -189,10 +189,18 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   /**
    * Sends what the members have queued, at once if this node is idle. A busy one sends a batch with
-   * each vote, so the timer expires only if a slot is late.
+   * each vote, so the timer expires only if a slot is late. While the log is stalled, batches are
+   * rare: every node pays for each run and block of the outage in every slot of the recovery.
    */
   public void scheduleSend() {
-    timer.scheduleIfIdle(lastBatchNanos + 3 * interval.getNanos() / 2 - clock.getNanos());
+    long nowNanos = clock.getNanos();
+    SentBatch oldest = unorderedBatches.peek();
+    boolean isLogStalled =
+        oldest != null
+            && nowNanos - Math.max(lastSlotNanos, oldest.sentNanos)
+                > TimingConfig.DEFAULT.getStallTimeoutNanos();
+    long spacingNanos = isLogStalled ? BatchInterval.MAX_NANOS : interval.getNanos();
+    timer.scheduleIfIdle(lastBatchNanos + 3 * spacingNanos / 2 - nowNanos);
   }
 
   /** Repeats the batches that were lost with a connection to {@code writer}. */

@@ -1,7 +1,10 @@
 package org.baton.core.node.execution;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.baton.core.slot.Position;
 import org.baton.spi.codec.Since;
 import org.baton.spi.service.BlockId;
@@ -36,13 +39,19 @@ public record SavedExecution(
   /** A block with the indexes of its runs that are not ordered yet, or are held back. */
   public record OpenBlock(BlockId id, List<Integer> unorderedRuns, List<Integer> heldRuns) {}
 
-  /** Returns true only if no later slot delivers a run of the block. */
-  public boolean isResolved(BlockId id) {
-    for (OpenBlock open : filter.openBlocks()) {
-      if (open.id().equals(id)) {
-        return false;
-      }
-    }
-    return id.sequence() <= lanePositions.getOrDefault(id.writerId(), 0L);
+  /**
+   * Returns a test that accepts a block only if no later slot delivers a run of it. After an outage,
+   * thousands of blocks can be open.
+   */
+  public Predicate<BlockId> createResolvedTest() {
+    Set<BlockId> openIds = collectOpenIds();
+    return id ->
+        !openIds.contains(id) && id.sequence() <= lanePositions.getOrDefault(id.writerId(), 0L);
+  }
+
+  Set<BlockId> collectOpenIds() {
+    Set<BlockId> ids = HashSet.newHashSet(filter.openBlocks().size());
+    filter.openBlocks().forEach(open -> ids.add(open.id()));
+    return ids;
   }
 }

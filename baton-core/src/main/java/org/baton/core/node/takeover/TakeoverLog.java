@@ -14,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.memory.LogWriter;
@@ -96,9 +97,8 @@ public final class TakeoverLog {
             != modules.delivery().getExecutedSlot()) {
       state = modules.delivery().saveState();
       results = new SavedResults(modules.saveResults(), silences);
-      SavedExecution execution = results.results().execution();
-      nodeLog.resolveBlocks(
-          id -> execution.isResolved(id) || modules.store().findBlock(id) == null);
+      Predicate<BlockId> isResolved = results.results().execution().createResolvedTest();
+      nodeLog.resolveBlocks(isResolved.or(id -> modules.store().findBlock(id) == null));
     }
     savedSlots.renewRecords(nodeLog.renewOldBlocks(modules.store()));
     long retainedPosition = Math.min(nodeLog.getFirstBlockPosition(), savedSlots.getMinPosition());
@@ -165,13 +165,13 @@ public final class TakeoverLog {
     slots.forEach((index, saved) -> savedSlots.addRecord(index, saved.position()));
     Roster roster = state.state().createRoster(node);
     liveness.restoreSilences(results.silences(), roster);
-    SavedExecution execution = results.results().execution();
+    Predicate<BlockId> isResolved = results.results().execution().createResolvedTest();
     List<Block> blocks = new ArrayList<>();
     blockPositions.forEach(
         (id, position) -> {
           // A block below the floor is resolved, or the predecessor has discarded it.
           if (position >= writer.getState().floor()
-              || execution.isResolved(id)
+              || isResolved.test(id)
               || !roster.isVoter(id.writerId())) {
             blocks.add(Block.borrow(writer.read(position), allocator).retainSmallestForm());
             nodeLog.restoreBlock(id, position);
