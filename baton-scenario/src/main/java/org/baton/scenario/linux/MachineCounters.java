@@ -29,7 +29,8 @@ public record MachineCounters(
 
   public record Traffic(String namespace, long sentBytes, long sentPackets) {}
 
-  public static MachineCounters readCurrent(List<Long> processIds) throws IOException {
+  public static MachineCounters readCurrent(List<Long> processIds, boolean includesLoopback)
+      throws IOException {
     long startNanos = System.nanoTime();
     Map<String, ThreadTimes> threads = new HashMap<>();
     Map<String, Traffic> interfaces = new HashMap<>();
@@ -37,7 +38,7 @@ public record MachineCounters(
       Path process = PROC.resolve(Long.toString(processId));
       try (Stream<Path> tasks = Files.list(process.resolve("task"))) {
         tasks.forEach(task -> readThread(task, threads));
-        readInterfaces(process, interfaces);
+        readInterfaces(process, includesLoopback, interfaces);
       } catch (IOException | UncheckedIOException _) {
         // The process has ended.
       }
@@ -66,11 +67,11 @@ public record MachineCounters(
     }
   }
 
-  private static void readInterfaces(Path process, Map<String, Traffic> interfaces)
+  private static void readInterfaces(Path process, boolean includesLoopback, Map<String, Traffic> interfaces)
       throws IOException {
     Path namespace = Files.readSymbolicLink(process.resolve("ns/net"));
     for (String line : Files.readAllLines(process.resolve("net/dev"))) {
-      if (line.contains(":")) {
+      if (line.contains(":") && (includesLoopback || !line.strip().startsWith("lo:"))) {
         String[] fields = splitFields(line.replace(':', ' '));
         interfaces.put(
             namespace + fields[0],

@@ -98,6 +98,7 @@ final class BudgetMonitor {
 
   private MachineCounters readCounters() throws IOException {
     return MachineCounters.readCurrent(
-        group.listLiveProcesses().stream().map(MemberProcess::getProcessId).toList());
+        group.listLiveProcesses().stream().map(MemberProcess::getProcessId).toList(),
+        !group.isDistributed());
   }
 }
