@@ -58,11 +58,11 @@ The first jar's swap took 1.8 s, and the others 1.2 to 1.4. Its window's p99 was
 | Scenario | Result | 483c7667, on another set |
 | --- | --- | --- |
 | `idle_restart_stateless_400` | Sends were accepted 14.6 s after the start, and all 400 were back after 22 s. Every invariant held | A first view after 83 s |
-| `full_restart_400` | Sends were accepted after 9.9 s, and 390 were back after 37 s. Machine 7 lost 50 to 75% of its time. Four of its members joined, late, and three were evicted (H110) | No view in 132 s |
+| `full_restart_400` | Sends were accepted after 9.9 s, and 390 were back after 37 s. Machine 7 lost 50 to 75% of its time. Seven of its members joined, late, and three were evicted (H110) | No view in 132 s |
 | `partitions_400`, the even split | Under 20,000/s for 10 s after the heal ([H111](../bugs/flow/H111-saturated-delegates-after-an-outage.md)) | Under 60,000/s for over 50 s |
 | The leader's third is cut off | A stall of 0.6 s, and removed after 2.2 s | The majority stopped |
-| `mass_rejoin_400`, ten hosts | Removed after 2.1 s at the full rate. Nine were current 18 s after their start, and machine 39 never | Six hosts were 5 to 31 s behind after 50 s |
-| 17 hosts | Removed after 1.8 s. Then nothing for 6 s ([H112](../bugs/flow/H112-group-waits-for-a-stopped-laggard.md)), and machine 39 was evicted (H80). Machine 0 stayed 6 to 7 s behind with half of its cores idle | 2,500 to 37,000/s for 17 s, and 60 evictions |
+| `mass_rejoin_400`, ten hosts | Removed after 2.1 s at the full rate. Nine were current 4 to 27 s after their start, and machine 39 never | Six hosts were 5 to 31 s behind after 50 s |
+| 17 hosts | Removed after 1.8 s. Then nothing for 6 s ([H112](../bugs/flow/H112-group-waits-for-a-stopped-laggard.md)), and machine 39 was evicted (H80). Of the 17, ten were current within 30 s of their start. Machine 0 stayed 6 to 7 s behind with half of its cores idle | 2,500 to 37,000/s for 17 s, and 60 evictions |
 
 No order, payload or view was wrong. The invariants that failed did so for hosts that had not caught up at the end, or for the partitions, of which the checker knew nothing.
 
@@ -88,4 +88,4 @@ One run changed a setting every 6 s. Each cell has the two or three periods of t
 
 - The first attempt lost ten minutes, because our file server had the port of member 199.
 - A runner took the other machines' members for stopped after a restart from disk, and so never saw the group drain. `ScenarioRunnerTest.twoMachinesDrainAfterARestartFromDisk` covers that.
-- The slowest machine's warm-up took over four minutes before each run with a restart, which was a third of the machines' time.
+- The slowest machine's warm-up took over four minutes before each run with a restart.
