@@ -67,8 +67,8 @@ public record MachineCounters(
     }
   }
 
-  private static void readInterfaces(Path process, boolean includesLoopback, Map<String, Traffic> interfaces)
-      throws IOException {
+  private static void readInterfaces(
+      Path process, boolean includesLoopback, Map<String, Traffic> interfaces) throws IOException {
     Path namespace = Files.readSymbolicLink(process.resolve("ns/net"));
     for (String line : Files.readAllLines(process.resolve("net/dev"))) {
       if (line.contains(":") && (includesLoopback || !line.strip().startsWith("lo:"))) {

@@ -14,8 +14,9 @@ import org.baton.scenario.linux.MachineCounters.Traffic;
  * What one machine did during the measured seconds. The fractions concern the whole machine.
  *
  * @param threads the members' threads that exist at the end, by kind
- * @param sentBytesPerS of the busiest interface of each network namespace, which is the
- *     loopback only if all members run on one machine. A tunnel, bond or VLAN counts the same bytes on several interfaces.
+ * @param sentBytesPerS of the busiest interface of each network namespace, which is the loopback
+ *     only if all members run on one machine. A tunnel, bond or VLAN counts the same bytes on
+ *     several interfaces.
  * @param diskBusyFraction of the busiest device
  */
 public record MachineUsage(

@@ -77,8 +77,8 @@ final class OutageTest {
         1,
         cluster -> {
           sendSmallMessages(cluster, 100);
-          isolateLastHosts(cluster, HOST_COUNT / 2, Duration.ofSeconds(2));
-          sendSmallMessages(cluster, 100);
+          isolateLastHosts(cluster, HOST_COUNT / 2, Duration.ofSeconds(3));
+          sendSmallMessages(cluster, 250);
           long startCount = cluster.sumCounter("blocks_written");
           sendSmallMessages(cluster, 200);
 

@@ -139,6 +139,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private int consecutiveBypassCount;
   private int resendCount;
   private long lastSlotNanos;
+  private long lastReleaseNanos = Long.MIN_VALUE / 2;
   private long lastBatchNanos = Long.MIN_VALUE / 2;
   private long lastFlushedSlot;
 
@@ -197,8 +198,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     SentBatch oldest = unorderedBatches.peek();
     boolean isLogStalled =
         oldest != null
-            && nowNanos - Math.max(lastSlotNanos, oldest.sentNanos)
-                > TimingConfig.DEFAULT.getStallTimeoutNanos();
+            && nowNanos - Math.max(Math.max(lastSlotNanos, lastReleaseNanos), oldest.sentNanos)
+                > TimingConfig.DEFAULT.toleratedPauseNanos();
     long spacingNanos = isLogStalled ? BatchInterval.MAX_NANOS : interval.getNanos();
     timer.scheduleIfIdle(lastBatchNanos + 3 * spacingNanos / 2 - nowNanos);
   }
@@ -301,6 +302,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
    */
   private void onReleased(Map<Long, Long> sequencesBySenderId) {
     releasedSequences = sequencesBySenderId;
+    lastReleaseNanos = clock.getNanos();
     removeOrderedBatches();
     resendDueBatches();
     if (timeout.recordSlot(describeOldestBatch(), clock.getNanos())) {

@@ -40,8 +40,8 @@ public record SavedExecution(
   public record OpenBlock(BlockId id, List<Integer> unorderedRuns, List<Integer> heldRuns) {}
 
   /**
-   * Returns a test that accepts a block only if no later slot delivers a run of it. After an outage,
-   * thousands of blocks can be open.
+   * Returns a test that accepts a block only if no later slot delivers a run of it. After an
+   * outage, thousands of blocks can be open.
    */
   public Predicate<BlockId> createResolvedTest() {
     Set<BlockId> openIds = collectOpenIds();

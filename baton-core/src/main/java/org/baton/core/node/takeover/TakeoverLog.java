@@ -19,7 +19,6 @@ import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
-import org.baton.core.node.execution.SavedExecution;
 import org.baton.core.node.execution.SavedState;
 import org.baton.core.node.liveness.LivenessModule;
 import org.baton.core.node.log.SavedReplica;
