@@ -8,7 +8,7 @@ The links were idle, and every delegate's protocol thread was busy. A second run
 | After each slot, the delegate tested every unresolved block against a list of the open ones | 77 to 84% on six hosts | A set |
 | The outbox sent a batch every few milliseconds throughout the outage, with one or two messages in each run. After the heal, all of them waited for their lost predecessors, and each slot saved the list | 8 to 12%, and the length of both lists | A batch every 150 ms once no slot has been executed or released for a second. The next slot still sends one at once |
 
-**Test.** `OutageTest.stalledLogGetsFewBlocks` counts about 900 blocks in a second of the outage without the second fix, and allows 120. No test shows the first, because it changes only CPU time.
+**Test.** `OutageTest.stalledLogGetsFewBlocks` counts 753 blocks in a second of the outage without the second fix, and allows 120. No test shows the first, because it changes only CPU time.
 
 **Why the simulator missed it.** It charges for frames and bytes, and not for the Java between them. Its load also stands for 32 messages with one, so an outage left few runs.
 

@@ -78,20 +78,20 @@ final class OutageTest {
         cluster -> {
           sendSmallMessages(cluster, 100);
           isolateLastHosts(cluster, HOST_COUNT / 2, Duration.ofSeconds(3));
-          sendSmallMessages(cluster, 250);
+          sendSmallMessages(cluster, 100);
           long startCount = cluster.sumCounter("blocks_written");
-          sendSmallMessages(cluster, 200);
+          sendSmallMessages(cluster, 83);
 
           assertThat(cluster.sumCounter("blocks_written") - startCount)
               .isBetween(1L, 10L * HOST_COUNT);
         });
   }
 
-  /** Each round takes 5 ms, and has one message from every member. */
+  /** Each round takes 12 ms, and has one message from every member. */
   private static void sendSmallMessages(Cluster cluster, int roundCount) {
     for (int round = 0; round < roundCount; round++) {
       cluster.getMembers().forEach(member -> assertThat(member.send(new byte[16])).isPositive());
-      cluster.runFor(Duration.ofMillis(5));
+      cluster.runFor(Duration.ofMillis(12));
     }
   }
 
