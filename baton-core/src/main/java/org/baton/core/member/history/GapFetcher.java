@@ -47,6 +47,7 @@ final class GapFetcher {
   private final Timer timer;
   private final Backoff backoff = new Backoff(TIMING.getGracePeriodNanos());
   private final Timer pollTimer;
+  private final Timer spoolTimer;
   private @Nullable SharedParts sharedParts;
   private Generation generation = HistoryReader.MEMORY_ONLY;
   private boolean isFetching;
@@ -89,6 +90,7 @@ final class GapFetcher {
     clock = context.require(Clock.SERVICE);
     timer = new Timer(context, this::resumeFetching);
     pollTimer = new Timer(context, this::fetchNextBatch);
+    spoolTimer = new Timer(context, this::abandonStuckSpoolReads);
     proxyReader.disableDecompression();
     backlog.countFetchedMessages(local.counters().register("history_messages_fetched"));
   }
@@ -151,6 +153,19 @@ final class GapFetcher {
       }
     }
     shared.proxy.pollDemands(generation);
+    watchSpoolReads();
+  }
+
+  private void watchSpoolReads() {
+    if (reader.isReadingSpool() || proxyReader.isReadingSpool()) {
+      spoolTimer.scheduleIfIdle(TIMING.getMaxHealthySilenceNanos());
+    }
+  }
+
+  private void abandonStuckSpoolReads() {
+    reader.abandonStuckSpoolRead();
+    proxyReader.abandonStuckSpoolRead();
+    watchSpoolReads();
   }
 
   /**

@@ -61,6 +61,10 @@ public final class HistoryReader {
   private static final class Batch {
     final HistoryStart start;
     ArchivePosition end;
+    boolean isSpooled;
+
+    /** {@link #abandonStuckSpoolRead} has seen it without its entries. */
+    boolean isOverdue;
 
     /** Null while they are being decompressed. */
     @Nullable List<HistoryEntry> entries;
@@ -182,6 +186,26 @@ public final class HistoryReader {
     discardRequests();
   }
 
+  /** Tells whether the next entries wait for a file of the spool. */
+  boolean isReadingSpool() {
+    return !batches.isEmpty() && batches.element().isSpooled && batches.element().entries == null;
+  }
+
+  /** Asks the sources instead, if the last call has found the same read of the spool unfinished. */
+  void abandonStuckSpoolRead() {
+    if (!isReadingSpool()) {
+      return;
+    }
+    Batch batch = batches.element();
+    if (batch.isOverdue) {
+      requireNonNull(spool).recordTimeout();
+      discardBatches();
+      nextStart = batch.start;
+      continueReading();
+    }
+    batch.isOverdue = true;
+  }
+
   private void continueReading() {
     Callbacks waiting = callbacks;
     List<HistoryEntry> entries =
@@ -222,7 +246,9 @@ public final class HistoryReader {
     if (local != null && spooled != null) {
       var end = new ArchivePosition(spooled.lastSlot(), spooled.lastIndex());
       nextStart = HistoryStart.after(end);
-      decodeBatch(new Batch(start, end), () -> local.openBatch(spooled, start));
+      var batch = new Batch(start, end);
+      batch.isSpooled = true;
+      decodeBatch(batch, () -> local.openBatch(spooled, start));
       return;
     }
     long holeEndSlot = local == null ? lastSlot : local.findHoleEnd(start.afterSlot());

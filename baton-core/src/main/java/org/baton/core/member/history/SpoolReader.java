@@ -10,10 +10,13 @@ import org.baton.core.memory.NodeSpool;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.jspecify.annotations.Nullable;
+import org.baton.core.platform.Platform;
+import org.baton.core.timing.TimingConfig;
 
 /** The part of the history that this member's node has in its {@link NodeSpool}. Thread-safe. */
 final class SpoolReader implements HistoryStore {
   private final Supplier<NodeSpool> spoolSupplier;
+  private final Platform platform;
   private final ByteBufAllocator allocator;
   private final Counters.Counter readBytes;
 
@@ -22,9 +25,14 @@ final class SpoolReader implements HistoryStore {
 
   private boolean hasLastReadFailed;
 
+  /** Until this time, the spool counts as empty. */
+  private long suspensionEndNanos;
+
   /** {@code spoolSupplier} is called only after this member has entered its node. */
   SpoolReader(LocalMember local, Supplier<NodeSpool> spoolSupplier) {
     this.spoolSupplier = spoolSupplier;
+    platform = local.platform();
+    suspensionEndNanos = platform.nanoTime();
     allocator = local.platform().getNetwork().getAllocator();
     readBytes = local.counters().register("spool_bytes_read");
   }
@@ -64,6 +72,11 @@ final class SpoolReader implements HistoryStore {
     }
   }
 
+  /** A read has not returned for seconds. The device may hang, or this process was starved. */
+  synchronized void recordTimeout() {
+    suspensionEndNanos = platform.nanoTime() + TimingConfig.DEFAULT.getProgressTimeoutNanos();
+  }
+
   /** The caller has checked the request's generation. */
   @Override
   public boolean exportEntries(HistoryRequest.Entries request, DataOutputStream output)
@@ -93,7 +106,7 @@ final class SpoolReader implements HistoryStore {
   }
 
   private synchronized Stream<NodeSpool.Batch> streamBatches(long afterSlot) {
-    long minId = failedId + 1;
+    long minId = platform.nanoTime() - suspensionEndNanos < 0 ? Long.MAX_VALUE : failedId + 1;
     return spoolSupplier.get().listBatchesAfter(afterSlot).stream().filter(it -> it.id() >= minId);
   }
 
