@@ -189,7 +189,7 @@ public final class Block {
 
   /** Tells whether a result of {@link #sliceBytes} is compressed, without verifying it. */
   public static boolean peekIsCompressed(ByteBuffer bytes) {
-    return bytes.getShort(bytes.position() + COMPRESSION_OFFSET) != Compression.NONE.ordinal();
+    return COMPRESSIONS[bytes.getShort(bytes.position() + COMPRESSION_OFFSET)] != Compression.NONE;
   }
 
   /** Verifies a received block, and retains {@code bytes}. */

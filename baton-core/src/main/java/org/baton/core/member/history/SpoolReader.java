@@ -7,11 +7,11 @@ import java.io.InputStream;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.baton.core.memory.NodeSpool;
+import org.baton.core.platform.Platform;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
-import org.jspecify.annotations.Nullable;
-import org.baton.core.platform.Platform;
 import org.baton.core.timing.TimingConfig;
+import org.jspecify.annotations.Nullable;
 
 /** The part of the history that this member's node has in its {@link NodeSpool}. Thread-safe. */
 final class SpoolReader implements HistoryStore {
