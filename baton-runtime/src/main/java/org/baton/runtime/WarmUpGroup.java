@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -18,6 +19,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.baton.api.Application;
+import org.baton.api.Artifact;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
 import org.baton.api.Member;
@@ -29,7 +31,10 @@ import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.core.member.join.StartMode;
+import org.baton.core.platform.ModuleLoader;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.runtime.loader.JarModuleLoader;
+import org.baton.transport.security.ReloadingCredentials;
 import org.slf4j.Logger;
 
 /** The private group behind {@link Baton#warmUp}. */
@@ -55,6 +60,7 @@ final class WarmUpGroup implements AutoCloseable {
 
   private static final int MAX_ATTEMPTS = 3;
   private static final int SWAP_COUNT = 3;
+  private static final int JAR_LOAD_COUNT = 24;
   private static final long STEP_TIMEOUT_SECONDS = 60;
   private static final Duration COMPILER_IDLE_TIME = Duration.ofMillis(300);
   private static final int MAX_COMPILER_CHECKS = 30;
@@ -108,6 +114,7 @@ final class WarmUpGroup implements AutoCloseable {
       runSingleNode();
     } else {
       runSeveralNodes();
+      repeatJarLoads();
       hasRunSeveralNodes = true;
     }
   }
@@ -148,6 +155,36 @@ final class WarmUpGroup implements AutoCloseable {
     sendRounds();
   }
 
+  /**
+   * The few loads of a swap leave the loader's code near the thresholds of both compilers, and
+   * every member of a host would compile it during the first real jar. See
+   * journal/decisions/first-jar.md.
+   */
+  private void repeatJarLoads() throws IOException, InterruptedException {
+    members.forEach(Member::close);
+    // The JVM drops a compilation that waits in a long queue while its method does not run.
+    awaitCompiler();
+    MemberConfig config = createConfig(HOSTS.getFirst());
+    Optional<ReloadingCredentials> credentials =
+        config.credentials().map(ReloadingCredentials::new);
+    SwapRequest request = signRequest(WarmUpJar.createSwapRequest());
+    Artifact jar = request.artifacts().getFirst();
+    try {
+      for (int loadIndex = 0; loadIndex < JAR_LOAD_COUNT; loadIndex++) {
+        var loader = new JarModuleLoader(config, credentials);
+        loader.authorize(request);
+        loader.verifyJar(jar.getHash(), List.of(request));
+        loader.load(
+            request.modules().get(loadIndex % request.modules().size()),
+            Artifact.readFrom(jar.openStream(), jar.getByteCount()));
+      }
+    } catch (ModuleLoader.Refused e) {
+      throw new IllegalStateException("the warm-up cannot load its jar", e);
+    }
+    // Otherwise these classes would cause a full collection after the join.
+    System.gc();
+  }
+
   @Override
   public void close() throws IOException {
     members.forEach(Member::close);
@@ -172,7 +209,7 @@ final class WarmUpGroup implements AutoCloseable {
     }
   }
 
-  private void startMember(String host) throws InterruptedException {
+  private MemberConfig createConfig(String host) {
     MemberConfig.Builder builder =
         MemberConfig.builder(name, "127.0.0.1:0")
             .name("warm-up-" + members.size())
@@ -196,9 +233,13 @@ final class WarmUpGroup implements AutoCloseable {
     if (!members.isEmpty()) {
       builder.seeds(List.of(members.getFirst().getSelf().address()));
     }
+    return builder.build();
+  }
+
+  private void startMember(String host) throws InterruptedException {
     StartMode mode = members.isEmpty() ? StartMode.FOUND : StartMode.JOIN;
     RuntimeMember member =
-        BatonRuntime.startMember(builder.build(), applications.get(), () -> mode, LOG_BYTES);
+        BatonRuntime.startMember(createConfig(host), applications.get(), () -> mode, LOG_BYTES);
     members.add(member);
     member.getThreadPriorities().useLowestPriority();
     await(member.whenJoined());
@@ -216,12 +257,13 @@ final class WarmUpGroup implements AutoCloseable {
   }
 
   private Future<SwapRecord> startSwap(SwapRequest request) {
-    return members
-        .getLast()
-        .swap(
-            isSecure()
-                ? Credentials.inDirectory(directory, "operator").sign(name, request)
-                : request);
+    return members.getLast().swap(signRequest(request));
+  }
+
+  private SwapRequest signRequest(SwapRequest request) {
+    return isSecure()
+        ? Credentials.inDirectory(directory, "operator").sign(name, request)
+        : request;
   }
 
   private void sendRounds() throws InterruptedException {

@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.core.platform.ModuleLoader.Refused;
@@ -31,8 +30,8 @@ final class ModuleClassLoader extends ClassLoader {
       List.of("org.baton.api.", "org.baton.spi.", "org.jspecify.");
   private static final String CLASS_SUFFIX = ".class";
 
-  private static final Pattern REMOVED_TYPE =
-      Pattern.compile("org/baton/spi/service/(?:TotalOrder|VoteLog)");
+  private static final List<String> REMOVED_TYPES =
+      List.of("org/baton/spi/service/TotalOrder", "org/baton/spi/service/VoteLog");
 
   private final JarContents jar;
   private final Set<String> factoryPackages;
@@ -69,7 +68,7 @@ final class ModuleClassLoader extends ClassLoader {
   void requireNoRemovedTypes() throws IOException, Refused {
     for (String className : listClassNames()) {
       byte[] classFile = jar.readFile(className.replace('.', '/') + CLASS_SUFFIX);
-      if (REMOVED_TYPE.matcher(new String(classFile, ISO_8859_1)).find()) {
+      if (REMOVED_TYPES.stream().anyMatch(new String(classFile, ISO_8859_1)::contains)) {
         throw new Refused(
             className
                 + " uses TotalOrder or VoteLog of SPI 1, which Baton no longer has;"
