@@ -91,7 +91,7 @@ final class GroupRun {
       formGroup(group);
       var subscribers = cleanup.register(new SubscriberProcesses(subscriberSettings));
       subscribers.startProcesses(launcher, deployment);
-      warmUp(events, launcher);
+      warmUp(events, launcher, planner);
       var swaps = new SwapDriver(scenario, group, planner, launcher, display);
       List<Event> firedEvents = runLoad(directory, events, group, testbed, swaps, subscribers);
       group.stopFinishedMembers();
@@ -195,7 +195,7 @@ final class GroupRun {
   }
 
   /** Runs the code whose first use would make an event late. */
-  private static void warmUp(List<Event> events, MemberLauncher launcher) {
+  private static void warmUp(List<Event> events, MemberLauncher launcher, SwapPlanner planner) throws IOException {
     if (events.stream()
         .anyMatch(
             event ->
@@ -205,6 +205,9 @@ final class GroupRun {
       Signal.linkNativeCall();
     }
     launcher.authorizeRequest(SwapRequest.rollback());
+    if (events.stream().anyMatch(event -> event.action() instanceof Action.Swap)) {
+      SwapDriver.warmUp(planner, launcher);
+    }
   }
 
   private List<Event> runLoad(

@@ -12,10 +12,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.baton.api.ModuleComparison;
+import org.baton.api.ModuleKind;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.checker.Fault;
 import org.baton.scenario.control.Command;
+import org.baton.scenario.control.LineCodec;
 import org.baton.scenario.control.MemberNames;
 import org.baton.scenario.control.Report;
 import org.baton.scenario.format.Action;
@@ -52,6 +55,26 @@ final class SwapDriver {
     this.planner = planner;
     this.launcher = launcher;
     this.display = display;
+  }
+
+  /**
+   * Builds and signs requests, and decodes reports. The runner would otherwise link and compile that
+   * code in the window of the first swap, on the members' cores.
+   */
+  static void warmUp(SwapPlanner planner, MemberLauncher launcher) throws IOException {
+    var commands = new LineCodec<>(Command.class);
+    var reports = new LineCodec<>(Report.class);
+    var figures = new ModuleComparison.Figures("", 0, 0, 0, 0, 0, 0);
+    for (ModuleKind kind : ModuleKind.values()) {
+      SwapRequest request = launcher.authorizeRequest(planner.planSampleRequest(kind));
+      var _ = commands.encode(Command.Swap.fromRequest(request));
+      var comparison = new ModuleComparison(kind, 0, 0, 0, figures, figures, List.of());
+      var outcome =
+          new SwapRecord(
+              "", "", request.modules(), SwapRecord.State.COMPLETED, 0, "", List.of(comparison));
+      var _ = reports.decode(reports.encode(new Report.SwapSubmitted("", 0)));
+      var _ = reports.decode(reports.encode(new Report.SwapReported(outcome, false)));
+    }
   }
 
   /** Waits until every member knows each request's outcome. Returns false if one is stuck. */

@@ -104,6 +104,14 @@ public final class SwapPlanner {
     return new SwapRequest(swap.id(), SwapRequest.Mode.SWAP, modules, jars, "");
   }
 
+  /** Returns an unsigned request with a jar of the active module of {@code kind}. */
+  public SwapRequest planSampleRequest(ModuleKind kind) throws IOException {
+    String name = Objects.requireNonNull(activeModules.get(kind)).name();
+    Class<?> algorithm = getFactory(kind, name).getClass();
+    Artifact jar = ModuleJars.buildJar(algorithm, algorithm, "sample");
+    return SwapRequest.of(jar.selectModule(kind, name)).withArtifacts(jar);
+  }
+
   private ModuleSpec planModule(
       Action.Swap swap,
       ModuleSpec active,
