@@ -195,7 +195,8 @@ final class GroupRun {
   }
 
   /** Runs the code whose first use would make an event late. */
-  private static void warmUp(List<Event> events, MemberLauncher launcher, SwapPlanner planner) throws IOException {
+  private static void warmUp(List<Event> events, MemberLauncher launcher, SwapPlanner planner)
+      throws IOException {
     if (events.stream()
         .anyMatch(
             event ->

@@ -58,8 +58,8 @@ final class SwapDriver {
   }
 
   /**
-   * Builds and signs requests, and decodes reports. The runner would otherwise link and compile that
-   * code in the window of the first swap, on the members' cores.
+   * Builds and signs requests, and decodes reports. The runner would otherwise link and compile
+   * that code in the window of the first swap, on the members' cores.
    */
   static void warmUp(SwapPlanner planner, MemberLauncher launcher) throws IOException {
     var commands = new LineCodec<>(Command.class);

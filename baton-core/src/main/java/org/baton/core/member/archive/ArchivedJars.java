@@ -39,6 +39,7 @@ final class ArchivedJars {
   private final Set<String> usedHashes = ConcurrentHashMap.newKeySet();
 
   private Set<String> retainedHashes = Set.of();
+  private Set<String> pendingHashes = Set.of();
   private Deployment deployment;
   private ArchivePosition lastPosition;
 
@@ -75,7 +76,8 @@ final class ArchivedJars {
         library.findJar(hash).ifPresent(source -> startWrite(hash, source));
       }
     }
-    if (areAllSynced || listUnsyncedHashes(listStartedModules()).isEmpty()) {
+    if (areAllSynced
+        || listUnsyncedHashes(Deployment.collectJarHashes(listStartedModules())).isEmpty()) {
       maxPosition = null;
       hasInitialJars = true;
     } else if (maxPosition == null) {
@@ -91,8 +93,7 @@ final class ArchivedJars {
 
   /** Makes a member's approval of the pending swap depend on the writes of its jars. */
   SwapPreparation restrictPreparation(SwapPreparation preparation, Peer self) {
-    List<String> hashes =
-        listUnsyncedHashes(deployment.pendingSwap().map(PendingSwap::modules).orElse(List.of()));
+    List<String> hashes = listUnsyncedHashes(pendingHashes);
     if (preparation.result() != SwapPreparation.Result.PREPARED
         || hashes.stream()
             .map(writes::get)
@@ -118,8 +119,8 @@ final class ArchivedJars {
         .toList();
   }
 
-  private List<String> listUnsyncedHashes(List<ModuleSpec> modules) {
-    return Deployment.collectJarHashes(modules).stream()
+  private List<String> listUnsyncedHashes(Set<String> hashes) {
+    return hashes.stream()
         .filter(retainedHashes::contains)
         .filter(hash -> !writes.containsKey(hash) || !writes.get(hash).isSynced())
         .toList();
@@ -146,6 +147,9 @@ final class ArchivedJars {
           hash, (_, write) -> write.isAccepted() || write.isSynced() ? write : null);
     }
     deployment = latest;
+    pendingHashes =
+        Deployment.collectJarHashes(
+            latest.pendingSwap().map(PendingSwap::modules).orElse(List.of()));
     boolean isDryRun =
         latest
             .pendingSwap()
