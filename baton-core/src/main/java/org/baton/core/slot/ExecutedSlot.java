@@ -161,10 +161,11 @@ public final class ExecutedSlot {
 
   /** A slot that only carries reports or checkpoints is not written, and waits for no sync. */
   public boolean isArchived() {
-    return archivesState
-        || getMessageCount() > 0
-        || !eventsBefore.isEmpty()
-        || !eventsAfter.isEmpty();
+    return archivesState || hasCallbacks();
+  }
+
+  public boolean hasCallbacks() {
+    return getMessageCount() > 0 || !eventsBefore.isEmpty() || !eventsAfter.isEmpty();
   }
 
   public List<Command> getCommands() {

@@ -62,7 +62,7 @@ public final class SlotBacklog implements CatchUpPort {
   /** The last slot that is not in the queue. */
   private long removedSlot;
 
-  /** The last archived slot of the gap. The others mean nothing to the application. */
+  /** No later slot of the gap makes a callback. */
   private long gapEndSlot;
 
   /** The compressed blocks that were dropped since the application last had no gap. */
@@ -366,7 +366,7 @@ public final class SlotBacklog implements CatchUpPort {
 
   private void dropSlot() {
     long queuedBytes = queue.getStoredBytes();
-    gapEndSlot = removeSlot().isArchived() ? removedSlot : gapEndSlot;
+    gapEndSlot = removeSlot().hasCallbacks() ? removedSlot : gapEndSlot;
     droppedBytes += queuedBytes - queue.getStoredBytes();
   }
 

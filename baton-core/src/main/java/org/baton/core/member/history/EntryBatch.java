@@ -57,7 +57,9 @@ public final class EntryBatch implements Closeable {
       throws IOException {
     Entry first = entries.getFirst();
     ArchivePosition previous =
-        start.isOrigin() ? new ArchivePosition(0, first.previous().lastIndex()) : first.previous();
+        start.skips(first.previous())
+            ? first.previous()
+            : new ArchivePosition(start.afterSlot(), first.previous().lastIndex());
     writeHeader(previous, entries.getLast().position(), first.formatVersion(), output);
     for (Entry entry : entries) {
       FileCopy.writeEntry(output, entry);

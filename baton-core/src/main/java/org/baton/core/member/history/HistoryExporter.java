@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
@@ -19,6 +20,7 @@ import org.baton.core.platform.Disk;
 import org.baton.core.platform.ProgressDisk;
 import org.baton.core.slot.SlotEvent;
 import org.baton.core.state.ArchivePosition;
+import org.baton.core.state.GroupState;
 import org.baton.core.storage.record.ArchiveCatalog;
 import org.baton.core.storage.record.ArchivedSlot;
 import org.baton.core.storage.segment.Archive;
@@ -67,18 +69,41 @@ final class HistoryExporter implements HistoryStore {
       throws IOException {
     List<IOException> failures = new ArrayList<>();
     Archive previous = findPreviousArchive(request).orElse(null);
-    if (previous != null && tryExport(previous, request, output, failures)) {
+    if (previous != null && tryExport(previous, false, request, output, failures)) {
       return true;
     }
-    for (Archive archive : new ArchiveCatalog(disk).iterateNewestFirst(request.generation())) {
-      if (tryExport(archive, request, output, failures)) {
+    Iterable<Archive> archives = new ArchiveCatalog(disk).iterateNewestFirst(request.generation());
+    for (Archive archive : archives) {
+      if (tryExport(archive, false, request, output, failures)) {
         return true;
+      }
+    }
+    if (request.start().minIndex() == 0) {
+      for (Archive archive : selectEarliest(archives)) {
+        if (tryExport(archive, true, request, output, failures)) {
+          return true;
+        }
       }
     }
     if (!failures.isEmpty()) {
       throw failures.getFirst();
     }
     return false;
+  }
+
+  /** Returns those of {@code archives} that start with the lowest message index. */
+  private static List<Archive> selectEarliest(Iterable<Archive> archives) throws IOException {
+    TreeMap<Long, List<Archive>> archivesByIndex = new TreeMap<>();
+    for (Archive archive : archives) {
+      archive
+          .findSegmentFrom(0)
+          .ifPresent(
+              start ->
+                  archivesByIndex
+                      .computeIfAbsent(start.lastIndex(), _ -> new ArrayList<>())
+                      .add(archive));
+    }
+    return archivesByIndex.isEmpty() ? List.of() : archivesByIndex.firstEntry().getValue();
   }
 
   /** Spares a reader that continues its last batch the search through all later archives. */
@@ -90,20 +115,24 @@ final class HistoryExporter implements HistoryStore {
         .findFirst();
   }
 
-  /** Adds a failed read to {@code failures}, because another archive may have the same entries. */
+  /**
+   * Adds a failed read to {@code failures}, because another archive may have the same entries.
+   *
+   * @param followsEmptySlots the archive must start after the request, and {@link
+   *     #hasFirstCallback}
+   */
   private boolean tryExport(
       Archive archive,
+      boolean followsEmptySlots,
       HistoryRequest.Entries request,
       DataOutputStream output,
       List<IOException> failures)
       throws IOException {
     List<ArchiveReader.Entry> entries = List.of();
     try {
-      ArchivePosition start = archive.findSegmentFrom(0).orElse(null);
-      if (start != null
-          && (request.start().skips(start)
-              || (request.start().isOrigin() && hasFirstCallback(archive)))) {
-        entries = readEntries(archive, request);
+      boolean hasStart = archive.findSegmentFrom(0).filter(request.start()::skips).isPresent();
+      if (followsEmptySlots ? !hasStart && hasFirstCallback(archive) : hasStart) {
+        entries = readEntries(archive, request, followsEmptySlots);
       }
     } catch (IOException e) {
       failures.add(e);
@@ -115,13 +144,16 @@ final class HistoryExporter implements HistoryStore {
   }
 
   /**
-   * No archive has a generation's first slots. They make no callback, so one that has the
-   * announcement of the restart can stand for the whole generation.
+   * The slots before a generation's first view need no sync, so no source may have them. They make
+   * no callback, so an archive that starts among them continues a reader at any of them.
    */
   private static boolean hasFirstCallback(Archive archive) throws IOException {
     try (ArchiveReader reader = archive.readAfterSlot(archive.getStart().slotIndex())) {
       for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
         ArchivedSlot slot = ArchivedSlot.decode(entry);
+        if (slot.state().filter(GroupState::isProvisional).isPresent()) {
+          return true;
+        }
         if (!slot.eventsBefore().isEmpty()
             || !slot.runs().isEmpty()
             || !slot.eventsAfter().isEmpty()) {
@@ -134,11 +166,12 @@ final class HistoryExporter implements HistoryStore {
     return false;
   }
 
-  private List<ArchiveReader.Entry> readEntries(Archive archive, HistoryRequest.Entries request)
+  private List<ArchiveReader.Entry> readEntries(
+      Archive archive, HistoryRequest.Entries request, boolean followsEmptySlots)
       throws IOException {
     List<ArchiveReader.Entry> entries = new ArrayList<>();
     HistoryStart start = request.start();
-    long firstSlot = start.isOrigin() ? archive.getStart().slotIndex() : 0;
+    long firstSlot = followsEmptySlots ? archive.getStart().slotIndex() : 0;
     try (ArchiveReader reader =
         start.minIndex() > 0
             ? archive.readFromIndex(start.minIndex())

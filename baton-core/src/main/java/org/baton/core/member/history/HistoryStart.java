@@ -16,11 +16,6 @@ public record HistoryStart(long afterSlot, long minIndex) {
     return new HistoryStart(position.slotIndex(), 0);
   }
 
-  /** Tells whether the read starts with the first callback of a generation. */
-  boolean isOrigin() {
-    return afterSlot == 0 && minIndex == 0;
-  }
-
   /** Tells whether the read omits the slots up to {@code position}. */
   boolean skips(ArchivePosition position) {
     return position.slotIndex() <= afterSlot || position.lastIndex() < minIndex;

@@ -147,7 +147,8 @@ public final class DurabilityGate {
     }
     names.restore(gap.names());
     output.onOwnersChanged(names, true);
-    output.skipTo(position, gap.archivedSlot());
+    // A provisional generation makes no callback, and no source may have its slots.
+    output.skipTo(position, state.isProvisional() ? 0 : gap.archivedSlot());
     return state
         .membership()
         .findDeparture(self.id())

@@ -21,13 +21,20 @@ import org.baton.core.member.history.SpoolWriter;
 import org.baton.core.member.send.BarrierSequence;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.transfer.SnapshotDelay;
+import org.baton.core.member.transfer.SnapshotPosition;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.platform.Platform;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.EventSlots;
+import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.slot.SenderNames;
 import org.baton.core.state.ArchivePosition;
+import org.baton.core.state.Durability;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Lineage;
+import org.baton.core.state.SoleVoters;
+import org.baton.core.state.ViewRecord;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.junit.jupiter.api.Test;
@@ -80,6 +87,56 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
 
     assertThat(queue.getConsumedSlot()).isOne();
     assertThat(queue.getBacklog().hasGap()).isFalse();
+  }
+
+  @Test
+  void slotsOfAProvisionalGenerationLeaveNoGap() {
+    var record =
+        new ViewRecord(
+            1,
+            new ViewRecord.Version(2, 1),
+            1,
+            List.of(),
+            List.of(),
+            List.of(),
+            Lineage.UNRECORDED,
+            SoleVoters.NONE);
+    var provisional =
+        new GroupState(
+            START.state().membership(),
+            START.state().deployment(),
+            Optional.of(Durability.createProvisional(3, Optional.empty(), record)));
+    StreamConsumer consumer = createEnteredConsumer(_ -> {});
+
+    consumer.accept(
+        new StreamRecord.Skipped(
+            new ArchivePosition(9, 0),
+            7,
+            START,
+            provisional,
+            Map.of(),
+            Optional.empty(),
+            0,
+            SenderNames.NONE),
+        0);
+    consumer.accept(new StreamRecord.Durable(9, 0), 0);
+    consumer.endBatch();
+
+    assertThat(queue.getBacklog().findGap()).isEmpty();
+    assertThat(queue.getConsumedSlot()).isEqualTo(9);
+  }
+
+  @Test
+  void droppedSlotWithoutACallbackLeavesNoGap() {
+    var backlog = new SlotBacklog(SELF, () -> {});
+    backlog.setPosition(new SnapshotPosition(0, 0));
+    backlog.addSlots(
+        List.of(new ExecutedSlot(1, 1, 0, 0, List.of(), List.of(), List.of(), List.of(), true)));
+
+    backlog.dropSlots(1);
+
+    assertThat(backlog.hasGap()).isFalse();
+    assertThat(backlog.skipEmptySlots(Long.MAX_VALUE).slotIndex()).isOne();
   }
 
   /** The gap has five messages, of which one is this member's. */
