@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
+import org.baton.core.member.transfer.ChunkWindow;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.service.Clock;
@@ -88,7 +89,6 @@ final class HistoryClient {
   }
 
   private final FileTransfer<HistoryRequest> transfer;
-  private final FileTransfer.Priority priority;
   private final Clock clock;
 
   /** The first is the current source. */
@@ -97,6 +97,11 @@ final class HistoryClient {
   /** One for each pending call, oldest first. */
   private final List<Attempt> attempts = new ArrayList<>();
 
+  private final Map<Peer, ChunkWindow> windows = new HashMap<>();
+
+  /** That of the last attempt. */
+  private ChunkWindow window;
+
   private long queuedNanos;
   private long queuedEndNanos = Long.MIN_VALUE;
 
@@ -104,11 +109,12 @@ final class HistoryClient {
       Clock clock, FileTransfer<HistoryRequest> transfer, FileTransfer.Priority priority) {
     this.clock = clock;
     this.transfer = transfer;
-    this.priority = priority;
+    window = priority == FileTransfer.Priority.FOREGROUND ? ChunkWindow.createAdaptive() : priority.createWindow();
   }
 
   /** {@code latest} is in order of preference. A download from one of them continues. */
   void setSources(List<Peer> latest) {
+    windows.keySet().retainAll(latest);
     sources.clear();
     sources.addAll(latest);
     if (!attempts.isEmpty() && sources.remove(attempts.getLast().source)) {
@@ -189,10 +195,11 @@ final class HistoryClient {
     var attempt = new Attempt(call, source, clock.getNanos());
     attempt.isCommitted = call.asksOneSource || call.queuePositions.containsKey(source);
     attempts.add(attempt);
+    window = windows.computeIfAbsent(source, _ -> window.copySize());
     transfer.download(
         source,
         call.request,
-        priority,
+        window,
         reply -> {
           try {
             acceptReply(attempt, reply);

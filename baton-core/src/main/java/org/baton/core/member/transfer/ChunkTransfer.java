@@ -161,7 +161,7 @@ final class ChunkTransfer {
     Download download =
         new Download(++lastDownloadId, content, source, limits, onFailure, clock.getNanos());
     downloads.put(download.getId(), download);
-    download.requestNewChunks(control);
+    download.requestNewChunks(control, clock.getNanos());
     timer.scheduleIfIdle(TICK_NANOS);
     return download;
   }
@@ -309,7 +309,7 @@ final class ChunkTransfer {
       corruptChunks.increment();
       return;
     }
-    download.recordProgress(header.key(), clock.getNanos());
+    download.recordChunk(header.key(), header.chunkIndex(), Spool.isLast(chunk), clock.getNanos());
     download.getContent().storeChunk(header.chunkIndex(), chunk);
   }
 
@@ -329,7 +329,7 @@ final class ChunkTransfer {
     }
     for (Download download : downloads.values()) {
       if (download.getContent() == content) {
-        download.requestNewChunks(control);
+        download.requestNewChunks(control, clock.getNanos());
       }
     }
   }

@@ -19,11 +19,11 @@ final class Download {
    * The limits of one download.
    *
    * @param silenceTimeoutNanos applies instead while the source answers no probe
-   * @param windowChunks bounds the chunks that are in flight or on their way to the disk
+   * @param window bounds the chunks that are in flight or on their way to the disk
    */
-  record Limits(long stallTimeoutNanos, long silenceTimeoutNanos, int windowChunks) {
+  record Limits(long stallTimeoutNanos, long silenceTimeoutNanos, ChunkWindow window) {
     Limits(long stallTimeoutNanos) {
-      this(stallTimeoutNanos, stallTimeoutNanos, MAX_WINDOW_CHUNKS);
+      this(stallTimeoutNanos, stallTimeoutNanos, ChunkWindow.createFixed(MAX_WINDOW_CHUNKS));
     }
   }
 
@@ -45,6 +45,9 @@ final class Download {
   private final Limits limits;
   private final Backoff backoff = new Backoff(TimingConfig.DEFAULT.getGracePeriodNanos());
   private final FailureHandler failureHandler;
+
+  /** The first request of each chunk in the window, by its index modulo the length. */
+  private final long[] requestTimesNanos = new long[MAX_WINDOW_CHUNKS];
 
   /** The source's own key for the content. Until it is known, only a file has its window. */
   private @Nullable ContentKey resolvedKey;
@@ -94,7 +97,10 @@ final class Download {
         && !content.isReceived(chunkIndex);
   }
 
-  void recordProgress(ContentKey key, long nowNanos) {
+  void recordChunk(ContentKey key, int chunkIndex, boolean isLast, long nowNanos) {
+    if (!isLast) {
+      limits.window().recordChunk(requestTimesNanos[chunkIndex % MAX_WINDOW_CHUNKS], nowNanos);
+    }
     resolvedKey = key;
     answered = true;
     restartTimeouts(nowNanos);
@@ -132,11 +138,14 @@ final class Download {
         >= (reachable ? limits.stallTimeoutNanos() : limits.silenceTimeoutNanos());
   }
 
-  void requestNewChunks(Channel<ChunkTransfer.Control> channel) {
+  void requestNewChunks(Channel<ChunkTransfer.Control> channel, long nowNanos) {
     int start = Math.max(requestedEnd, content.getStoredPrefix());
     boolean hasWindow = resolvedKey != null || content.getKey() instanceof ContentKey.File;
-    int windowEnd = content.getStoredPrefix() + (hasWindow ? limits.windowChunks() : 1);
+    int windowEnd = content.getStoredPrefix() + (hasWindow ? limits.window().getChunkCount() : 1);
     requestedEnd = Math.max(requestedEnd, windowEnd);
+    for (int chunkIndex = start; chunkIndex < requestedEnd; chunkIndex++) {
+      requestTimesNanos[chunkIndex % MAX_WINDOW_CHUNKS] = nowNanos;
+    }
     requestMissingChunks(channel, start);
   }
 

@@ -41,7 +41,12 @@ public final class FileTransfer<F> {
   /** Determines how many bytes a download may queue on its path. */
   public enum Priority {
     FOREGROUND,
-    BACKGROUND
+    BACKGROUND;
+
+    /** Returns a window of a constant size. */
+    public ChunkWindow createWindow() {
+      return ChunkWindow.createFixed(this == BACKGROUND ? 1 : Download.MAX_WINDOW_CHUNKS);
+    }
   }
 
   private static final class Export {
@@ -130,7 +135,7 @@ public final class FileTransfer<F> {
       Priority priority,
       Consumer<InputStream> onComplete,
       Consumer<String> onFailure) {
-    download(source, file, priority, onComplete, onFailure, _ -> true);
+    download(source, file, priority.createWindow(), onComplete, onFailure, _ -> true);
   }
 
   /**
@@ -140,7 +145,7 @@ public final class FileTransfer<F> {
   public void download(
       Peer source,
       F file,
-      Priority priority,
+      ChunkWindow window,
       Consumer<InputStream> onComplete,
       Consumer<String> onFailure,
       IntPredicate keepsWaiting) {
@@ -162,8 +167,7 @@ public final class FileTransfer<F> {
             onFailure.accept(failure);
           }
         });
-    int windowChunks = priority == Priority.BACKGROUND ? 1 : Download.MAX_WINDOW_CHUNKS;
-    var limits = new Download.Limits(IDLE_TIMEOUT_NANOS, silenceTimeoutNanos, windowChunks);
+    var limits = new Download.Limits(IDLE_TIMEOUT_NANOS, silenceTimeoutNanos, window);
     transfer
         .startDownload(content, source, limits, (_, reason) -> content.fail(reason))
         .setWaitListener(
