@@ -109,7 +109,10 @@ final class HistoryClient {
       Clock clock, FileTransfer<HistoryRequest> transfer, FileTransfer.Priority priority) {
     this.clock = clock;
     this.transfer = transfer;
-    window = priority == FileTransfer.Priority.FOREGROUND ? ChunkWindow.createAdaptive() : priority.createWindow();
+    window =
+        priority == FileTransfer.Priority.FOREGROUND
+            ? ChunkWindow.createAdaptive()
+            : priority.createWindow();
   }
 
   /** {@code latest} is in order of preference. A download from one of them continues. */

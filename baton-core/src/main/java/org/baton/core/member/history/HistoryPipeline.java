@@ -79,6 +79,7 @@ final class HistoryPipeline {
   private final HistoryClient client;
   private final Platform platform;
   private final SourceComparison<Peer> comparison;
+  private final String ownHost;
   private final int maxBatchBytes;
 
   /** The requests whose replies nobody has taken, in the order of their slots. */
@@ -110,6 +111,7 @@ final class HistoryPipeline {
     this.maxBatchBytes = maxBatchBytes;
     batchLimitBytes = maxBatchBytes;
     platform = local.platform();
+    ownHost = local.self().host();
     comparison = new SourceComparison<>(platform.getRandom());
   }
 
@@ -304,8 +306,9 @@ final class HistoryPipeline {
     rangeCount = (int) Math.min(MIN_RANGE_COUNT + extraCount, MAX_RANGE_COUNT);
   }
 
-  private List<Peer> listPreferredSources() {
-    return state == null
+  /** A source on this host uses no link, so a trial would only delay the live traffic. */
+  private List<Peer> listTrialSources(Peer current) {
+    return state == null || current.host().equals(ownHost)
         ? List.of()
         : sources.stream().filter(HistorySources.matchPreferred(state)).toList();
   }
@@ -319,7 +322,7 @@ final class HistoryPipeline {
             byteCount,
             timing.startNanos(),
             timing.endNanos(),
-            this::listPreferredSources);
+            () -> listTrialSources(timing.source()));
     if (next.isPresent()) {
       client.selectSource(next.get());
     } else if (timing.durationNanos() > slowFactor * TARGET_BATCH_NANOS) {
