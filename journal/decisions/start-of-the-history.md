@@ -16,7 +16,7 @@ Only the chosen options were built; the others were rejected by reasoning, witho
 | | If it stopped archiving after that start, by an index in the view record | Needs level 3. After the loss or the planned replacement of one host, `oldest` would fail for a whole `historyAge` |
 | | If the backfill has not finished | That state is lost when the member restarts, and cannot be derived again without the absent holder |
 | | Unless a running member's retention has deleted the preceding message | **Chosen.** It is local, so it works at level 2. An empty file's name holds the range, because deletions happen on full disks |
-| Who finds a holder that no list has? | The subscriber asks every member, but only before it would report `HISTORY_UNAVAILABLE` | **Chosen.** Only failures carry the addresses, so no batch grows |
+| Who finds a holder that no list has? | The subscriber asks every member, but only for a gap that no retention explains | **Chosen.** Only failures carry the addresses, so no batch grows |
 | How is the gapless start found? | Ask only the current archives | Skips what a former one has while its successors are still copying |
 | | Each member lists its ranges | Needs the last segment of every archive to be read |
 | | Descend from the end: each round asks who extends the range downwards | **Chosen.** It reuses the rounds and the `Failure` reply. A member that has everything down to index 1 serves at once, and one of 0.4.0 ignores the new field |

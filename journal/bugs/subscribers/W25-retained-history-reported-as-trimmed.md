@@ -25,6 +25,8 @@ A model reproduced each in the simulator. The first fix suspected an absent hold
 | --- | --- | --- |
 | Within a generation, only a crashed archive has the history, or one whose disk fails | An absent holder matters at every index, unless a member's `TrimMark` shows that its retention has deleted the preceding message | `SubscriberStartTest.doesNotSkipHistoryThatOnlyACrashedArchiveHolds`, at levels 2 and 3, and `doesNotSkipHistoryThatOnlyAnUnreadableDiskHolds`. `startsAfterWhatTheRetentionHasDeletedAlthoughAnArchiveIsDown` guards the other side |
 | A holder runs, but is not listed: after a force at level 2, or at a new address | Before it reports `HISTORY_UNAVAILABLE`, the subscriber asks every member | `reportsThatAForcedRestartAtLevel2HasNotRecordedTheHoldersAndFindsOneThatRuns`, `readsFromAHolderThatReturnsAtAnotherAddress` |
+| Found on real processes by a model that tested this fix: the holder has moved, and another member has its former address, so no address was absent | The subscriber asks every member for any gap that no `TrimMark` explains. A holder also counts as absent if the member at its address has another name. The lineage has no names, so that covers only the last 32 former archives | `readsFromAMovedHolderWhoseFormerAddressAnotherMemberHas`, `HistorySourcesTest` |
+| The same model: an unreadable sector in a current archive's history made `oldest` wait for ever | During the search, a current archive reports a failed read as a former one does | `startsAlthoughACurrentArchiveCannotReadItsHistory` |
 | A restart at level 3 hid that an earlier force had recorded no holders, and that the table of 32 was full | `Lineage.omitsHolders`. A full table counts at every level | `LineageTest.restartAtLevel3DoesNotHideThatAnEarlierForceRecordedNoHolders` |
 | A position in an unlisted generation got `HISTORY_TRIMMED` with index 0 | It takes the path of any other gap, and gets `HISTORY_UNAVAILABLE` with the next served index. Such a generation stays unreadable, because its end is unknown | `reportsAGenerationThatLevel2NoLongerLists` |
 | `HISTORY_ABANDONED` had index 0 for a whole abandoned generation | From level 3, the lineage keeps the last 32 generations that a force has dropped, with their ancestors. It relies on the cut of [W42](../restart/W42-force-restores-beyond-the-end.md) | `AbandonedGenerationTest.subscriberOfAnAbandonedGenerationGetsTheSharedIndex` |

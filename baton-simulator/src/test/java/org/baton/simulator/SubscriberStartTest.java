@@ -114,6 +114,40 @@ class SubscriberStartTest {
   }
 
   @Test
+  void readsFromAMovedHolderWhoseFormerAddressAnotherMemberHas() {
+    runScript(
+        ONE_ARCHIVE,
+        cluster -> {
+          SimulatedMember holder = crashOnlyHolder(cluster);
+          SimulatedMember moved = cluster.getDirectories().joinWithClone(holder);
+          awaitCondition(cluster, moved::isActive, TIMEOUT);
+          cluster.getDirectories().emptyDirectory(holder);
+          awaitCondition(cluster, cluster.getFaults().restart(holder)::isActive, TIMEOUT);
+          cluster.runFor(PERIOD);
+
+          assertThat(moved.isArchiveMember()).isFalse();
+          assertThat(readFromOldest(cluster)).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void startsAlthoughACurrentArchiveCannotReadItsHistory() {
+    runScript(
+        ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(3, 32 << 10, 256 << 10)),
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(20));
+          cluster.getWorkload().stop();
+          cluster.runFor(PERIOD);
+          var files = cluster.getDirectories().getFiles(listArchiving(cluster).getLast());
+          files.setFailsReads(true);
+
+          assertThat(readFromOldest(cluster)).isGreaterThan(1);
+
+          files.setFailsReads(false);
+        });
+  }
+
+  @Test
   void doesNotSkipHistoryThatOnlyAnUnreadableDiskHolds() {
     runScript(
         ONE_ARCHIVE,

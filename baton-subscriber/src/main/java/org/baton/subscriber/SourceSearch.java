@@ -126,7 +126,7 @@ final class SourceSearch {
     if (common.getReason() != Reason.HISTORY_TRIMMED || nextIndex <= 1 || unavailability == null) {
       return common;
     }
-    return gapReports.stream().anyMatch(it -> it.hasTrimmed(nextIndex - 1))
+    return hasTrimmed(nextIndex - 1)
         ? new SubscriptionException(
             Reason.HISTORY_TRIMMED,
             nextIndex,
@@ -137,6 +137,11 @@ final class SourceSearch {
             nextIndex,
             "the messages before index %d may be retained, but %s"
                 .formatted(nextIndex, unavailability));
+  }
+
+  /** Tells whether a member has reported in this round that its retention deleted that message. */
+  boolean hasTrimmed(long index) {
+    return gapReports.stream().anyMatch(it -> it.hasTrimmed(index));
   }
 
   /** Is empty at the end of the round. The random order spreads subscribers over the archives. */

@@ -189,6 +189,8 @@ public final class SubscriberClient implements Subscription {
     if (failure != null && lowersSearchIndex(failure)) {
       searchIndex = failure.getIndex();
       failureReason = null;
+    } else if (failure != null && isUnexplainedGap(failure) && search.includeAllMembers()) {
+      LOG.debug("The subscriber {} asks all members for the history", name);
     } else if (failure != null && isBeforeOldest(failure)) {
       if (search.findUnavailability().isPresent()) {
         LOG.warn("The subscriber {} omits earlier history: {}", name, failure.getDetail());
@@ -196,8 +198,6 @@ public final class SubscriberClient implements Subscription {
       cursor = HistoryCursor.atIndex(failure.getIndex());
       searchIndex = 0;
       failureReason = null;
-    } else if (reason == Reason.HISTORY_UNAVAILABLE && search.includeAllMembers()) {
-      LOG.debug("The subscriber {} asks all members for the history", name);
     } else if (failure != null && nowNanos - failureNanos >= getConfirmationNanos(failure)) {
       finish(failure);
     } else if (!hasWarned && nowNanos - servedNanos > TIMING.removalDeadlineNanos()) {
@@ -208,11 +208,18 @@ public final class SubscriberClient implements Subscription {
     scheduler.schedule(backoff.recordAttempt(MIN_RETRY_DELAY_NANOS), this::askNextMember);
   }
 
+  private static boolean isGap(SubscriptionException failure) {
+    return failure.getReason() == Reason.HISTORY_TRIMMED
+        || failure.getReason() == Reason.HISTORY_UNAVAILABLE;
+  }
+
   private boolean lowersSearchIndex(SubscriptionException failure) {
-    return (failure.getReason() == Reason.HISTORY_TRIMMED
-            || failure.getReason() == Reason.HISTORY_UNAVAILABLE)
-        && failure.getIndex() > 0
-        && failure.getIndex() < searchIndex;
+    return isGap(failure) && failure.getIndex() > 0 && failure.getIndex() < searchIndex;
+  }
+
+  /** Another member may have the address of a holder, so none needs to be absent. */
+  private boolean isUnexplainedGap(SubscriptionException failure) {
+    return isGap(failure) && !search.hasTrimmed(failure.getIndex() - 1);
   }
 
   private boolean isBeforeOldest(SubscriptionException failure) {

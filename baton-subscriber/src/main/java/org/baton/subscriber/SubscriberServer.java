@@ -367,10 +367,13 @@ public final class SubscriberServer {
           new DiskReadQueue.Read(index, head.end().lastIndex(), task, tryServeFromMemory));
     }
 
-    /** The group replaces an archive whose disk fails, but waits for no former one's repair. */
+    /**
+     * The group replaces an archive whose disk fails. It repairs neither a former one, nor a
+     * history file, which the search for the oldest message may read.
+     */
     private void sendReadFailure(Throwable cause, HistoryFeed.Head head) {
       String detail = "it cannot read its archive: " + cause;
-      if (cause instanceof IOException && !head.state().isArchiving(self.id())) {
+      if (cause instanceof IOException && (isSearching || !head.state().isArchiving(self.id()))) {
         long nextIndex = isSearching ? getSearchIndex(head) : 0;
         var report = new GapReport(self + " cannot read its archive: " + cause, List.of(), 0, 0);
         sendFailure(new Failure(sources, Reason.HISTORY_TRIMMED, nextIndex, detail, report), head);

@@ -7,8 +7,7 @@ import org.baton.spi.codec.Since;
  * What one member knows about the messages that it lacks.
  *
  * @param unavailability why a directory that no source serves may retain them, or empty
- * @param memberAddresses all members, if {@code unavailability} is not empty. Any of them may run
- *     with that directory
+ * @param memberAddresses all members, because a directory may run at a new address
  * @param firstTrimmedIndex the start of the latest range that this member's retention has deleted
  * @param lastTrimmedIndex the end of that range, or 0 if there is none
  */

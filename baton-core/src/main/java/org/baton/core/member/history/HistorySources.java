@@ -1,8 +1,10 @@
 package org.baton.core.member.history;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -96,13 +98,19 @@ final class HistorySources {
         addresses.contains(member.address()) || holderAddresses.contains(member.address());
   }
 
-  /** Returns the addresses that may have history, and have no member. */
+  /**
+   * Returns the addresses that may have history, and have no member. One with another name than the
+   * archive had does not count, because a scheduler may reuse the address.
+   */
   static List<String> listAbsentHolders(GroupState state) {
     ViewRecord record = state.durability().orElseThrow().record();
+    Map<String, String> namesByAddress = new HashMap<>();
+    state.membership().listMembers().forEach(it -> namesByAddress.put(it.address(), it.name()));
     Set<String> addresses = new TreeSet<>(record.lineage().holderAddresses().keySet());
-    record.formerArchiveMembers().forEach(it -> addresses.add(it.address()));
-    record.listArchiveMembers().forEach(it -> addresses.add(it.address()));
-    state.membership().listMembers().forEach(it -> addresses.remove(it.address()));
+    addresses.removeAll(namesByAddress.keySet());
+    Stream.concat(record.formerArchiveMembers().stream(), record.listArchiveMembers().stream())
+        .filter(it -> !it.name().equals(namesByAddress.get(it.address())))
+        .forEach(it -> addresses.add(it.address()));
     return List.copyOf(addresses);
   }
 

@@ -76,14 +76,11 @@ public final class RetainedHistory {
 
   /** Returns what this member knows about the messages that it lacks. */
   public GapReport createGapReport() throws IOException {
-    String unavailability = describeUnavailability();
     TrimMark mark =
         TrimMark.read(catalog.disk()).filter(it -> lineage.contains(it.generation())).orElse(null);
     return new GapReport(
-        unavailability,
-        unavailability.isEmpty()
-            ? List.of()
-            : state.membership().listMembers().stream().map(Peer::address).toList(),
+        describeUnavailability(),
+        state.membership().listMembers().stream().map(Peer::address).toList(),
         mark == null ? 0 : mark.firstIndex(),
         mark == null
             ? 0
