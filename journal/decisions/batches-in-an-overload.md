@@ -66,18 +66,18 @@ A batch in the own lane was still ordered within 70 ms there, so the limit staye
 
 | Option | Goodput after the crash | Rate in the overload, thousands/s | Deliveries with hops of 45 ms | Of 100 ms |
 | --- | --- | --- | --- | --- |
-| No change | 66 to 80% (9 seeds) | 65 | 5,700 (34) | 5,630 (34) |
+| No change | 66 to 80% (9 seeds) | 65 | 5,700 (34) | 5,620 (34) |
 | Only the batch limit | 59 to 81% (9) | 66 | 5,420 (10) | 5,350 (10) |
 | Only no preference for the own lane | | | 5,640 (24) | |
-| The first patch | 73 to 88% (6) | 70 | 5,440 (34) | 5,320 (34) |
+| The first patch | 73 to 88% (6) | 70 | 5,450 (34) | 5,320 (34) |
 | With each append charged to the own lane too, for the uplink that it takes | 72 to 86% (6), and a quiet p99 of up to 460 ms | 67 | | |
 | The first patch without any probe, as a bound | 81 to 87% (6) | 73 | | |
 | **A limit for 280 ms after a batch was ordered within 35 ms** | 76 to 87% (12) | 69 | 5,720 (28) | 5,460 (28) |
 
-The three rows of six seeds are of 683ba810. The patch file now has the last row. With it, seed 1 meets the limits of the three scripts of `FlowControlTest` with long hops, and four of the slow host's nine seeds miss 70%, against eight.
+The three rows of six seeds are of 683ba810. The patch file now has the last row. With it, seed 1 meets the limits of the three cases of `FlowControlTest` with long hops, and four of the slow host's nine seeds miss 70%, against eight.
 It is still not in the product: it costs 3% with hops of 100 ms, and its rule for the own lane also applies to a fast group of up to eight hosts after any block has waited 10 ms. `four_hosts.json` must measure that first.
 
-**What stands in the way of 90%.** Even without probes, the mean is 85%. Five writers with links of 12 MB/s carry 85,000 messages/s if each writes its own, and 71,000 if nearly all take the hop to another writer, as those of a few busy senders must.
+**What stands in the way of 90%.** Even without probes, the mean is 85%. By calculation, five writers with links of 12 MB/s carry 85,000 messages/s if each writes its own, and 71,000 if nearly all take the hop to another writer, as those of a few busy senders must.
 
 Three of nine seeds miss the limit of 70%, and a change of timing moved seed 1 above it. So the expected failure now runs up to 20 seeds, and fails at the first that misses the limit. Seed 1 must still meet all other limits.
 The test that demanded a third of the slow host's seeds is gone: it flipped in the same way, and the one that demands all of them is stricter.
