@@ -25,5 +25,7 @@ Three in four random seeds have a spool.
 - We expected the blocks of a skip to be in the sockets, and planned to discard them more precisely. The receive queues held 0 to 4 MB, and the delegate's store 60 to 70.
 - The first private nodes had no spool, because `Attachment` creates theirs without the platform. The test of H80 showed that.
 - A member that delivered a compressed record itself, as in a shutdown, passed a heap source and a direct target to the decompressor. Only the test of that shutdown reached it.
+- The spool used file channels. A model that tested it found that a terminating member's interrupt then waited for a hung write, and kept its healthy data directory locked. It now uses streams, which cost one more copy.
+- The same tester found two things that are open. A delegate that leaves or crashes takes up to 32 MiB of unwritten slots with it, which only the archives then have. And if it had a temporary directory of its own, nobody deletes its files.
 - An overwritten record passed for a compressed one, so the planted bug of a missing pin went unnoticed. An unknown compression now throws.
 - Listing the own delegate first among a memory-only group's sources saved nothing: the reader left it after 445 kB, and did not return.

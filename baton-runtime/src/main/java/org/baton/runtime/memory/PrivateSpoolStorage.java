@@ -1,14 +1,9 @@
 package org.baton.runtime.memory;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import java.io.EOFException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -26,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class PrivateSpoolStorage implements SpoolStorage {
   private static final long SEGMENT_BYTES = 32 << 20;
 
-  private record Extent(FileChannel segment, long offset) {}
+  private record Extent(RandomAccessFile segment, long offset) {}
 
   private final Path directory = SpoolDirectory.getTemporaryDirectory();
   private final SpoolCapacity capacity = new SpoolCapacity(directory);
@@ -47,11 +42,9 @@ public final class PrivateSpoolStorage implements SpoolStorage {
     long byteCount = parts.stream().mapToLong(ByteBuffer::remaining).sum();
     Extent extent = findNextExtent();
     extent = reserveExtent(fileId, extent != null ? extent : createSegment(), byteCount);
-    ByteBuffer[] sources = parts.toArray(ByteBuffer[]::new);
-    // The node's only member writes one file at a time.
-    extent.segment().position(extent.offset());
-    while (parts.getLast().hasRemaining()) {
-      extent.segment().write(sources);
+    synchronized (extent.segment()) {
+      extent.segment().seek(extent.offset());
+      StreamCopies.writeParts(parts, extent.segment());
     }
   }
 
@@ -64,16 +57,15 @@ public final class PrivateSpoolStorage implements SpoolStorage {
     if (extent == null) {
       throw new NoSuchFileException("file " + fileId + " of the spool");
     }
-    for (long offset = extent.offset() - target.position(); target.hasRemaining(); ) {
-      if (extent.segment().read(target, offset + target.position()) < 0) {
-        throw new EOFException("file " + fileId + " of the spool is incomplete");
-      }
+    synchronized (extent.segment()) {
+      extent.segment().seek(extent.offset());
+      StreamCopies.fillBuffer(extent.segment(), target);
     }
   }
 
   @Override
   public void deleteFile(long fileId) throws IOException {
-    FileChannel unused = removeExtent(fileId);
+    RandomAccessFile unused = removeExtent(fileId);
     if (unused != null) {
       unused.close();
     }
@@ -94,14 +86,14 @@ public final class PrivateSpoolStorage implements SpoolStorage {
   private Extent createSegment() throws IOException {
     Path path = Files.createTempFile(directory, "baton-", ".spool");
     try {
-      return new Extent(FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE), 0);
+      return new Extent(new RandomAccessFile(path.toFile(), "rw"), 0);
     } finally {
       Files.deleteIfExists(path);
     }
   }
 
-  private synchronized @Nullable Extent findNextExtent() {
-    return nextExtent != null && nextExtent.segment().isOpen() ? nextExtent : null;
+  private synchronized @Nullable Extent findNextExtent() throws IOException {
+    return nextExtent != null && nextExtent.segment().getFD().valid() ? nextExtent : null;
   }
 
   private synchronized Extent reserveExtent(long fileId, Extent extent, long byteCount)
@@ -117,7 +109,7 @@ public final class PrivateSpoolStorage implements SpoolStorage {
   }
 
   /** Returns the file's segment if that has no other file. */
-  private synchronized @Nullable FileChannel removeExtent(long fileId) {
+  private synchronized @Nullable RandomAccessFile removeExtent(long fileId) {
     Extent extent = extentsByFileId.remove(fileId);
     return extent == null
             || extentsByFileId.values().stream()

@@ -1,13 +1,11 @@
 package org.baton.runtime.memory;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -50,15 +48,11 @@ final class SpoolDirectory implements SpoolStorage {
     if (!Files.exists(path, NOFOLLOW_LINKS)) {
       Files.createDirectory(path, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
     }
-    ByteBuffer[] sources = parts.toArray(ByteBuffer[]::new);
-    try (FileChannel channel =
-        FileChannel.open(
-            resolveFile(fileId),
-            Set.of(CREATE_NEW, WRITE),
-            PosixFilePermissions.asFileAttribute(NodeFile.OWNER_ONLY))) {
-      while (parts.getLast().hasRemaining()) {
-        channel.write(sources);
-      }
+    Path file =
+        Files.createFile(
+            resolveFile(fileId), PosixFilePermissions.asFileAttribute(NodeFile.OWNER_ONLY));
+    try (var output = new RandomAccessFile(file.toFile(), "rw")) {
+      StreamCopies.writeParts(parts, output);
     }
     if (closed) {
       // The node's last member may have deleted the directory before this write.
@@ -69,12 +63,10 @@ final class SpoolDirectory implements SpoolStorage {
   @Override
   public void readFile(long fileId, ByteBuffer target) throws IOException {
     Path file = resolveFile(fileId);
-    try (FileChannel channel = FileChannel.open(file)) {
-      while (target.hasRemaining()) {
-        if (channel.read(target) < 0) {
-          throw new EOFException(file + " lacks its last " + target.remaining() + " bytes");
-        }
-      }
+    try (var input = new RandomAccessFile(file.toFile(), "r")) {
+      StreamCopies.fillBuffer(input, target);
+    } catch (EOFException e) {
+      throw new IOException(file + " lacks some of its " + target.limit() + " bytes", e);
     }
   }
 

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class SpoolStorageTest {
@@ -87,6 +89,21 @@ class SpoolStorageTest {
       assertThat(spool.listBatchesAfter(0)).isEmpty();
     } finally {
       Files.delete(spoolPath);
+    }
+  }
+
+  /** A call that an interrupt can end makes the interrupting thread wait for a hung device. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptEndsNoReadOrWrite(boolean sharesMemory) throws IOException {
+    NodeSpool spool = addMember(sharesMemory).createNode().getSpool();
+    Thread.currentThread().interrupt();
+    try {
+      addBatches(spool, 1);
+
+      assertBatchesAreReadable(spool, 1);
+    } finally {
+      assertThat(Thread.interrupted()).isTrue();
     }
   }
 
