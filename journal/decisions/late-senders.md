@@ -23,8 +23,29 @@ The outbox instead repeats what three cycles of releases have omitted, once a pr
 
 60 members on 6 hosts, 40,000 messages/s, and one more sender of 10,000 on a host that is starved for 7 s. The longest latency of that sender at a healthy member, in single runs:
 
-| CPU time of its host | Before | After |
+| CPU time of its host | Before | With the changes to the releases | With the minimum from the rings too |
+| --- | --- | --- | --- |
+| 30% | 234 ms | 175 ms | Not run |
+| 20% | 258 ms | 234 ms | Not run |
+| 10% | 1,315 ms | 642 ms | 436 ms |
+
+## On real processes
+
+12 members on 4 hosts share 4 cores of a busy machine, at 12,000 FIX messages/s of 395 bytes. One host sends 42% of them, and has 10% of its CPU time for 14 s.
+The times are from the schedule of that host's messages to their delivery at a healthy member, in alternating runs of commits that differ only in these changes.
+
+| | Before | After |
 | --- | --- | --- |
-| 30% | 234 ms | 175 ms |
-| 20% | 258 ms | 234 ms |
-| 10% | 1,315 ms | 642 ms |
+| p50 | 675, 3,691 and 3,154 ms | 288, 135 and 151 ms |
+| p99 | 4,128, 7,008 and 6,426 ms | 674, 567 and 1,713 ms |
+| `fault_p99_latency_ms` | 107, 71 and under 60 ms | 233 ms, and twice under 60 |
+
+At 20,000/s and 12%, those cores were often overloaded before the fault. The p99 was then 13.6, 6.0 and 1.6 s before, and 1.1, 2.6 and 5.3 s after, which shows nothing.
+
+On 40 machines, the median host's p99 fell from 2,835 to 98 ms, although one host's members lagged by up to 11 s. That was one run each, on other machines and with other changes, and that node skipped only once.
+
+## Shorter turns
+
+A message still waits for one or two turns of its delegate, which took 100 to 600 ms at 8% of the CPU time. A turn reads up to 256 KiB from each connection.
+In the simulator, with 20 hosts, we divided 500 kB among the bulk connections instead. The longest latency was 227 ms against 226 at 20% of the CPU time, and 519 against 476 at 10%, so the transport is unchanged.
+The compression within a starved leaf's turn saves one turn by reasoning. It was not timed by itself, and no test fails without it.
