@@ -88,7 +88,7 @@ With ten subscribers and three archives, one archive always has at least four.
 | Serving on a critical thread | No. The two archives' subscriber threads take 0.5 to 0.7 cores together |
 | The start position | No. Index 1 is the live position when the load starts |
 
-**This is not fixed** (O47). None of these options has been measured:
+That was O47, which [a later change fixed](../bugs/subscribers/O47-lagging-subscribers-repeat-reads.md). The options at the time:
 
 | Option | Expected effect |
 | --- | --- |

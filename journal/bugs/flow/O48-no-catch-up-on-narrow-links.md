@@ -1,4 +1,4 @@
-# Hosts do not catch up after a capped link (open)
+# Hosts do not catch up after a capped link
 
 **Found by** the first run of `slow_hosts.json` that reached a verdict. An earlier one was stopped after 310 s. This one took about 300 s in all, of which 185 are the load, so we take that for a timeout that was too short.
 
@@ -43,4 +43,5 @@ The real run's rate of 1.0 fits the limit, and its lag that doubled fits the def
 **Test.** `LaggingHostsTest` has links of 2.9 times the stream. Slow applications cause the lag, and lost requests move all readers to one archive. In 8 s, one host gains 2.6 to 2.8 s, and two lose 1.3 to 1.6 s, with each of four seeds.
 Two hosts on different archives gained 2 s, in one run. Making one archive a follower, which readers prefer, did not hold them there.
 
-**Not tried.** Changing the source while the lag does not fall, and requesting the next batch before the last one is complete.
+**Fix.** A reader tries other sources while its own limits it, and requests the next batches before the last one is complete. The two hosts now gain 2.5 s in those 8 s, and one host 3.9 s.
+Without the trials, the test fails. [The decision](../../decisions/catch-up-pipeline.md) has each change's part, and the costs.
