@@ -9,6 +9,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.baton.core.storage.segment.HistoryFile;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -21,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another program fills the disks of archive members. */
 final class FullDiskTest {
+  private static final int LAST_MESSAGE_BYTES = 100_000;
+
   @Test
   void restartOnFullDisksDeletesHistory() {
     runScript(
@@ -39,6 +42,71 @@ final class FullDiskTest {
           }
 
           RestartScripts.restartAll(cluster);
+        });
+  }
+
+  @KnownIssue(
+      value = "H120: a member that copies the last entries keeps those before the newest snapshot",
+      failure = ".*the unmet requirement.*the restart is not yet stored by m[12].*")
+  @Test
+  void restartFreesEntriesBeforeTheSnapshotOfAnotherArchive() {
+    restartWithOlderSnapshots(LAST_MESSAGE_BYTES / 2);
+  }
+
+  @Test
+  void restartCopiesTheLastEntriesBesideAnOlderSnapshot() {
+    restartWithOlderSnapshots(2 * LAST_MESSAGE_BYTES);
+  }
+
+  /**
+   * The first archive has the newest snapshot and the last message. The two others have an older
+   * snapshot, and {@code freeBytes} of space. All disks have the same capacity.
+   */
+  private static void restartWithOlderSnapshots(int freeBytes) {
+    runScript(
+        ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(3, 256 << 10)),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          List<SimulatedDisk> disks =
+              members.stream().map(cluster.getDirectories()::getFiles).toList();
+          List<SimulatedMember> shorter = members.subList(1, 3);
+          cluster.getWorkload().stop();
+          shorter.forEach(it -> cluster.getFaults().failSnapshots(it, FOREVER));
+          SplittableRandom random = new SplittableRandom(1);
+          byte[] payload = new byte[LAST_MESSAGE_BYTES];
+          for (int count = 0; count < 10; count++) {
+            random.nextBytes(payload);
+            assertThat(members.getFirst().send(payload.clone())).isPositive();
+            cluster.runFor(Duration.ofMillis(200));
+          }
+          // The shorter archives must end after the newest snapshot.
+          assertThat(members.getFirst().send(new byte[16])).isPositive();
+          cluster.runFor(Duration.ofMillis(200));
+          shorter.forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
+          random.nextBytes(payload);
+          assertThat(members.getFirst().send(payload)).isPositive();
+          cluster.runFor(Duration.ofMillis(300));
+          RestartScripts.losePower(cluster, members);
+          cluster.getFaults().liftAll();
+          for (SimulatedDisk disk : disks) {
+            disk.listFiles().stream()
+                .filter(it -> it.endsWith(".tmp") || it.endsWith(HistoryFile.SUFFIX))
+                .forEach(disk::removeFile);
+          }
+          long capacityBytes =
+              Math.max(disks.get(1).getUsedBytes(), disks.get(2).getUsedBytes()) + freeBytes;
+          assertThat(disks.getFirst().getUsedBytes())
+              .isLessThan(capacityBytes - 2 * payload.length);
+          disks.forEach(it -> it.setCapacityBytes(capacityBytes));
+
+          SimulatedMember first = RestartScripts.restart(cluster, members).getFirst();
+          cluster.runUntil(first::isActive, TIMEOUT);
+          assertThat(first.getStatus().archive().pendingRestart().map(it -> it.unmetRequirement()))
+              .as("the unmet requirement")
+              .isEmpty();
+          assertThat(first.send(new byte[16])).isPositive();
+
+          FaultyMemberRestartTest.awaitAcceptedSend(cluster, TIMEOUT);
         });
   }
 
