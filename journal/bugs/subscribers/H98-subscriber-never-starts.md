@@ -12,6 +12,6 @@ Found by models that tested 0.4.0 on real processes. There were three causes, an
 The fourth showed when the second fix had no effect: the drained member still believed that it archived. My first guess was a wrapped exception.
 
 **Cost.** If index 1 is trimmed, `oldest` takes at least two rounds over the archives instead of one, and each reads a part of one segment. Several paused members in a row
-delay a subscriber for longer, because their timeouts now double. A former archive whose disk hangs still makes a trimmed start wait.
+delay a subscriber for longer, because their timeouts now double. A former archive whose disk hangs still made a trimmed start wait ([H121](H121-hung-disk-blocks-oldest.md)).
 
 **Rerun** on real processes: the four scripts (a moved archive, a failed disk, dead hosts, and 600 ms) and their controls held once each.

@@ -165,6 +165,49 @@ class SubscriberStartTest {
         });
   }
 
+  @Test
+  void startsAlthoughTheDiskOfAFormerArchiveHangs() {
+    runScript(
+        ClusterSettings.of(4).withArchive(new ClusterSettings.Archive(3, 32 << 10, 256 << 10)),
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(10));
+          SimulatedMember hung = listArchiving(cluster).getLast();
+          cluster.getFaults().hangDisk(hung, TIMEOUT.multipliedBy(4));
+          awaitCondition(cluster, () -> !listArchiving(cluster).contains(hung), TIMEOUT);
+          cluster.runFor(Duration.ofSeconds(20));
+          cluster.getWorkload().stop();
+          cluster.runFor(PERIOD);
+
+          assertThat(hung.isActive()).isTrue();
+          assertThat(readFromOldest(cluster)).isGreaterThan(1);
+          assertThat(awaitFailure(cluster, SubscriptionStart.atIndex(1)))
+              .hasMessageContainingAll("HISTORY_TRIMMED", "cannot read its archive");
+        });
+  }
+
+  @Test
+  void doesNotSkipHistoryThatOnlyAHungDiskHolds() {
+    runScript(
+        ONE_ARCHIVE,
+        cluster -> {
+          SimulatedMember returned = cluster.getFaults().restart(crashOnlyHolder(cluster));
+          awaitCondition(cluster, returned::isActive, TIMEOUT);
+          Duration hangDuration = TIMEOUT.multipliedBy(2);
+          cluster.getFaults().hangDisk(returned, hangDuration);
+          // Otherwise the backfill copies the history, because its reads ignore a simulated hang.
+          cluster.getDirectories().getFiles(returned).setFailsReads(true);
+
+          for (var start : List.of(SubscriptionStart.oldest(), SubscriptionStart.atIndex(1))) {
+            assertThat(awaitFailure(cluster, start))
+                .hasMessageContainingAll("HISTORY_UNAVAILABLE", "a read has run for over 4 s");
+          }
+
+          cluster.getDirectories().getFiles(returned).setFailsReads(false);
+          cluster.runFor(hangDuration);
+          assertThat(readFromOldest(cluster)).isEqualTo(1);
+        });
+  }
+
   /** The restart shows that the evidence of the deletion is in the directory. */
   @Test
   void startsAfterWhatTheRetentionHasDeletedAlthoughAnArchiveIsDown() {

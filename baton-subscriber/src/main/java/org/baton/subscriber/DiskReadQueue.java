@@ -1,5 +1,6 @@
 package org.baton.subscriber;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,11 +27,16 @@ final class DiskReadQueue {
    */
   record Read(long index, long endIndex, Runnable task, BooleanSupplier tryServeFromMemory) {}
 
+  /** Less than a subscriber's first two reply timeouts, so its third request gets an answer. */
+  static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
+
   private final Scheduler scheduler;
   private final Executor diskExecutor;
   private final List<Read> reads = new ArrayList<>();
   private boolean isBusy;
   private boolean isRankedTurn;
+  private boolean isReading;
+  private long readStartNanos;
 
   DiskReadQueue(Scheduler scheduler, Executor diskExecutor) {
     this.scheduler = scheduler;
@@ -44,6 +50,11 @@ final class DiskReadQueue {
     }
   }
 
+  /** Tells whether the current read has run for longer than {@link #READ_TIMEOUT}. */
+  boolean isReadOverdue() {
+    return isReading && scheduler.nanoTime() - readStartNanos > READ_TIMEOUT.toNanos();
+  }
+
   private void startNextRead() {
     isBusy = !reads.isEmpty();
     if (isBusy) {
@@ -53,6 +64,8 @@ final class DiskReadQueue {
               ? reads.stream().min(Comparator.comparingLong(this::measureDistance)).orElseThrow()
               : reads.getFirst();
       reads.remove(read);
+      isReading = true;
+      readStartNanos = scheduler.nanoTime();
       diskExecutor.execute(() -> runRead(read));
     }
   }
@@ -75,6 +88,7 @@ final class DiskReadQueue {
     scheduler.schedule(
         0,
         () -> {
+          isReading = false;
           reads.removeIf(it -> it.tryServeFromMemory().getAsBoolean());
           scheduler.schedule(idleNanos, this::startNextRead);
         });

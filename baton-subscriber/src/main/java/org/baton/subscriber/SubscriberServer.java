@@ -352,6 +352,11 @@ public final class SubscriberServer {
     /** Runs {@code read} on the disk's executor. See {@link DiskReadQueue.Read}. */
     private void enqueueRead(
         HistoryFeed.Head head, DiskRead read, BooleanSupplier tryServeFromMemory) {
+      if (diskReads.isReadOverdue()) {
+        long timeoutSeconds = DiskReadQueue.READ_TIMEOUT.toSeconds();
+        sendReadFailure(new IOException("a read has run for over " + timeoutSeconds + " s"), head);
+        return;
+      }
       Runnable task =
           () -> {
             try {
