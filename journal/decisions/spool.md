@@ -69,6 +69,34 @@ One host's four members ran on two cores, of which a real-time process took 55% 
 | With all three | 0 | 0 | 0 | 7.0 s |
 
 The lags say little: an hour later the same steal time caused no lag at all, because the machine was less busy.
+These three runs followed one another, with 70% taken. The later two builds also have the faster readers of the history.
+
+| | Skips | Takeovers | From the archives | Bytes per byte | Highest lag | Lag 12 s after the fault |
+| --- | --- | --- | --- | --- | --- | --- |
+| The spool alone | 16 | 2 | 936 MB | 1.58 | 29.8 s | 25.2 s |
+| With all three | 4 | 0 | 458 MB | 1.13 | 16.4 s | 0 |
+| With all three, and no live blocks | 27 | 0 | 1,096 MB | 1.07 | 19.9 s | 1.0 s |
+
+In the second run the spool's starved writer omitted 366 slots.
+
+## Measured
+
+`scenarios/lagging_host.json`, cut to 70 s, on a quiet 32-core machine: 40 members on four hosts, 300,000 FIX messages/s of 395 B that compress 3.0 times. One host has 10% of its CPU time and slow applications for 21 s,
+and a link of 86 MB/s. Three alternating runs, in which every invariant held. The commit has this round's other changes too.
+
+| | 0.4.0 | 0dc13090 |
+| --- | --- | --- |
+| Within 1 s of the group after | Not in 35 s: still 19.7, 21.1 and 19.7 s behind | 26, 23 and 24 s |
+| The others' p99 during the fault and the catch-up | 25.3, 16.1 and 15.7 ms | 18.7, 19.0 and 15.7 ms |
+| The p99 outside them | Includes the laggard | 16.5, 18.4 and 13.3 ms |
+| Skips | 14, 13 and 13 | 9, 8 and 9 |
+
+The highest latency rose to 29 to 33 s before it fell. We did not find out whether those were the lagging host's own queued sends.
+
+`scenarios/two_lagging_hosts.json` ran only on eight shared cores, with 14 members at 70,000 messages/s and links of 20 MB/s. In three alternating runs, c07409ef was current after 25, 30 and 25 s, and 0.4.0 was still 24 to 31 s behind after 40 s.
+The others' p99 was 77, 20 and 47 ms in the fault, and 123, 23 and 23 ms outside it. So one run slightly more than doubled it, and the first missed the file's limits outside the fault. That machine was too noisy to judge either.
+
+A healthy delegate retains and releases each slot's blocks. We did not time that by itself.
 
 ## What stands in the way
 
