@@ -89,3 +89,7 @@ One run changed a setting every 6 s. Each cell has the two or three periods of t
 - The first attempt lost ten minutes, because our file server had the port of member 199.
 - A runner took the other machines' members for stopped after a restart from disk, and so never saw the group drain. `ScenarioRunnerTest.twoMachinesDrainAfterARestartFromDisk` covers that.
 - The slowest machine's warm-up took over four minutes before each run with a restart.
+
+## The second set
+
+The questions: do the spool, the pipelined reads and the late senders' releases shorten the tail under real steal time? Are H110, H111 and H112 gone? Does the group restart after `baton shutdown`?
