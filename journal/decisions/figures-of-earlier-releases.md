@@ -408,3 +408,20 @@ Release 0.1.0 delivered before the sync.
 | Median, times JGroups | 0.6 | 2.0 | 1.0 |
 
 The round with 74 had the most steal time. At 100 members, the rate of JGroups was still rising when its run ended.
+
+## Release 0.4.0 on 40 machines
+
+Single runs of commit 82570bc4, on eight-core virtual machines, started as in [scenarios](../../docs/scenarios.md#several-machines).
+The median machine had 9 to 12% steal time, and the worst 32 to 47%. The roofline ran on the same machines, before and after.
+
+| | `forty_hosts`, with seven swaps | `market_open_400` | Roofline, two runs |
+| --- | --- | --- | --- |
+| Delivered, messages/s | 299,900 | 640,000 in the burst, on the median host | |
+| The median host's p50 | 40 | 42 | 26; 21 |
+| Its p99 | 83 | 166 | 1,554; 200, or 63; 48 for the median origin |
+| The longest swap, s | 1.5 | 13.4 | |
+
+No running member was evicted. In `forty_hosts`, the worst unaffected member had a p50 of 47 ms and a p99 of 127, and the CPU figure was 0.69.
+The swaps changed their windows' p99 by −131 to +120 ms, against a control run whose windows had 104 to 298 ms. The first jar added the most.
+
+The loss of the leader's host in a swap stalled the market open for 94 ms. Three hosts were still 8 to 16 s behind 15 s after the burst, and the file misses seven limits.
