@@ -16,6 +16,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Checking nodes and restarts from outside](decisions/black-box-nodes.md)
 - [Bounded turns, and timeouts on a starved host](decisions/bounded-turns.md)
 - [Who replaces the coordinators](decisions/candidate-order.md)
+- [A catch-up as a pipeline](decisions/catch-up-pipeline.md)
 - [History, and catching up from it](decisions/catch-up.md)
 - [The tests that changed in 0.4.0](decisions/changed-tests-of-0.4.0.md)
 - [Catching up must cost less than keeping up](decisions/cheap-catch-up.md)
@@ -42,6 +43,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Feature levels](decisions/feature-levels.md)
 - [Figures of earlier releases](decisions/figures-of-earlier-releases.md)
 - [Every final answer, and why no crash changes it](decisions/final-answers.md)
+- [The first jar](decisions/first-jar.md)
 - [A node's log has a fixed size](decisions/fixed-log.md)
 - [One window](decisions/flow-control.md)
 - [Founding is a one-time act](decisions/founding-authorization.md)
@@ -57,6 +59,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [An independent check of level 2](decisions/independent-check-of-level-2.md)
 - [An independent check of the short path](decisions/independent-check-of-the-short-path.md)
 - [Joining and founding](decisions/joining.md)
+- [The limit of a late sender](decisions/late-senders.md)
 - [Slow nodes become leaves](decisions/leaves.md)
 - [One liveness table](decisions/liveness.md)
 - [Restart from a local checkpoint](decisions/local-checkpoints.md)
@@ -92,6 +95,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A delegate polls, within a budget](decisions/polling.md)
 - [Segments over preallocated zeros](decisions/preallocated-segments.md)
 - [The read barrier](decisions/read-barrier.md)
+- [Recovery and the tail on 40 machines](decisions/recovery-on-40-machines.md)
 - [No relays at 40 nodes](decisions/relays.md)
 - [Repair that cannot overload a link](decisions/repair.md)
 - [Repeated openings of a name on one connection](decisions/repeated-openings.md)
@@ -112,6 +116,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [What a turn and a slot cost](decisions/slot-cost.md)
 - [Followers set the rate of slots too](decisions/slot-rate.md)
 - [Space for a vote](decisions/space-for-a-vote.md)
+- [A lagging host keeps what it has received](decisions/spool.md)
 - [The stages of a message](decisions/stage-latency.md)
 - [Where the history starts](decisions/start-of-the-history.md)
 - [Transfer of snapshots and jars](decisions/state-transfer.md)
@@ -127,6 +132,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Where the time goes on 40 machines](decisions/time-on-40-machines.md)
 - [Transport: buffers and TLS throughput](decisions/transport-buffers.md)
 - [Transport: the event loop, stalls and handshakes](decisions/transport-connections.md)
+- [Two apparent regressions](decisions/two-regressions.md)
 - [How a source shares its uploads](decisions/upload-turns.md)
 - [The cost of a frame, and what limits a group on one machine](decisions/wake-up-cost.md)
 - [Limits and weakened checks](decisions/weakened-checks.md)
@@ -159,6 +165,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 ## Bugs: archive
 
 - [H103: a linked backup of a group's only archive could be invalid](bugs/archive/H103-linked-end-mark.md)
+- [H106: an unreadable archive hid another one with the same entries](bugs/archive/H106-unreadable-archive-hides-a-copy.md)
 - [H18: a jar larger than the free disk space stopped the group](bugs/archive/H18-jar-exceeds-free-space.md)
 - [A member could not terminate while a disk write hung](bugs/archive/H25-hung-disk-blocks-termination.md)
 - [H29: one full temporary directory blocked the restart](bugs/archive/H29-full-temporary-directory.md)
@@ -183,6 +190,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A donor was evicted by its second slow snapshot](bugs/archive/O12-repeated-slow-snapshots.md)
 - [A former archive member kept its files beyond the history limits](bugs/archive/O15-former-archive.md)
 - [O18: a slow archive disk evicted a socket client with a large snapshot](bugs/archive/O18-snapshot-to-slow-disk.md)
+- [O51: a lagging host received each byte twice](bugs/archive/O51-each-byte-twice.md)
 - [A deleted directory was not rebuilt, and history kept the last inodes](bugs/archive/O6-lock-and-inodes.md)
 - [Two small wrong answers of the commands](bugs/archive/W10-safe-to-stop-and-evict.md)
 - [W11: the abandoned end of the backup's own generation joined](bugs/archive/W11-abandoned-end-of-a-generation.md)
@@ -213,6 +221,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Orderly shutdowns hung](bugs/eviction/H7-leave-never-ends.md)
 - [H70: after a restart from disk, an evicted member that knew no current address was never told](bugs/eviction/H70-evicted-member-after-a-restart.md)
 - [H74: an evicted member behind a rejecting firewall was never told](bugs/eviction/H74-evicted-member-behind-a-firewall.md)
+- [H80: the loss of the archives evicted running members](bugs/eviction/H80-laggards-evicted-with-the-archives.md)
 - [A majority waited 16 s for a node that had skipped](bugs/eviction/H80-skipped-blocks-delay-a-pull.md)
 - [A member ended as `LEFT` without its last messages](bugs/eviction/L9-leaver-misses-messages.md)
 - [L9: `LEFT` after a dropped backlog](bugs/eviction/L9-left-after-close.md)
@@ -235,6 +244,8 @@ One file for each design decision, and for each bug. An id can name several bugs
 ## Bugs: flow
 
 - [H101: three readers kept an archive to themselves](bugs/flow/H101-three-readers-occupy-an-archive.md)
+- [H111: every delegate was saturated for ten seconds after a heal](bugs/flow/H111-saturated-delegates-after-an-outage.md)
+- [H112: the group waited for a laggard that consumed nothing](bugs/flow/H112-group-waits-for-a-stopped-laggard.md)
 - [Callbacks that waited for capacity or for another thread's send stopped the group](bugs/flow/H13-waiting-callbacks.md)
 - [A lagging node took the lead, and kept joiners out](bugs/flow/H14-lagging-node.md)
 - [Large messages were repeated while their copies were queued](bugs/flow/H15-repeated-copies.md)
@@ -270,6 +281,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [Repetitions and fenced messages used up a sender's credit for good](bugs/flow/credit-of-dropped-runs.md)
 - [An overload's queues delayed the demotion of a slow host](bugs/flow/overload-delays-a-demotion.md)
 - [The first probe of the target delay measured the senders' ramp-up](bugs/flow/ramp-up-distorts-the-first-probe.md)
+- [The sends of a lagging node reached the others seconds late](bugs/flow/sends-of-a-lagging-node.md)
 - [A crashed leader's last checkpoint ended the suspension of slow modules](bugs/flow/stale-checkpoint-ends-suspension.md)
 
 ## Bugs: membership
@@ -285,6 +297,8 @@ One file for each design decision, and for each bug. An id can name several bugs
 
 ## Bugs: restart
 
+- [H110: joiners of a restart were evicted for slots that make no callback](bugs/restart/H110-gap-before-the-first-view.md)
+- [H120: a restart waits for space that entries before the newest snapshot use](bugs/restart/H120-older-snapshot-leaves-no-space.md)
 - [H21: a seed's second address blocked the restart](bugs/restart/H21-dual-stack-seed.md)
 - [H28: a backup from before a rename blocked the restart](bugs/restart/H28-backup-before-rename.md)
 - [H30: a disk that hung at the start blocked the restart](bugs/restart/H30-hung-disk-at-start.md)
@@ -323,6 +337,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [L27: a lone founder accepted messages on one disk](bugs/restart/L27-founder-accepts-on-one-disk.md)
 - [L29: a hung disk counted as an answer](bugs/restart/L29-hung-disk-answers.md)
 - [L33: an emptied founder and its emptied seeds founded a second group](bugs/restart/L33-emptied-seeds-found-second-group.md)
+- [L41: a leftover member took the durable point of another history](bugs/restart/L41-removal-notice-of-another-history.md)
 - [L6: a restart mixed two histories of release 0.1.0 or 0.2.0](bugs/restart/L6-histories-without-founders.md)
 - [Histories had no identity](bugs/restart/L6-history-identity.md)
 - [A lagging member skipped a message after its source archive was rebuilt](bugs/restart/L7-reused-archive-name.md)
@@ -332,6 +347,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [R2: a member stayed in an old view once](bugs/restart/R2-member-stays-in-an-old-view.md)
 - [W14: a restart said that no intact view record had answered, although two had](bugs/restart/W14-restart-denies-intact-records.md)
 - [W36: `getStatus()` had view 0 and no modules during a checkpoint's replay](bugs/restart/W36-status-in-a-checkpoint-replay.md)
+- [W42: a forced restart restored an earlier generation beyond its end](bugs/restart/W42-force-restores-beyond-the-end.md)
 - [A subscriber reported trimmed history at a restart, although nothing was trimmed](bugs/restart/subscriber-at-an-empty-slot.md)
 
 ## Bugs: restart jars
@@ -394,13 +410,17 @@ One file for each design decision, and for each bug. An id can name several bugs
 
 ## Bugs: subscribers
 
+- [H121: a former archive's hung disk blocks `oldest`](bugs/subscribers/H121-hung-disk-blocks-oldest.md)
 - [H98: a subscriber never starts](bugs/subscribers/H98-subscriber-never-starts.md)
+- [O47: lagging subscribers repeat each other's disk reads](bugs/subscribers/O47-lagging-subscribers-repeat-reads.md)
+- [O56: a distant reader gets one batch in each round trip](bugs/subscribers/O56-one-batch-per-round-trip.md)
 - [W25: retained history is reported as trimmed, and `oldest` skips it](bugs/subscribers/W25-retained-history-reported-as-trimmed.md)
 - [W27: `live()` starts in the past](bugs/subscribers/W27-live-starts-in-the-past.md)
 
 ## Bugs: swap
 
 - [H1: a module's mistake stopped the group](bugs/swap/H1-module-mistakes.md)
+- [H107: an automatic rollback started a jar that only a removed authority had signed](bugs/swap/H107-automatic-rollback-to-revoked-jar.md)
 - [H12: correct jars within the documented size exhausted the heap](bugs/swap/H12-large-jars.md)
 - [H13: waiting for a swap in the first view](bugs/swap/H13-swap-in-first-view.md)
 - [H2: a module that echoes its messages stopped the group](bugs/swap/H2-echoing-module.md)
