@@ -192,6 +192,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [O18: a slow archive disk evicted a socket client with a large snapshot](bugs/archive/O18-snapshot-to-slow-disk.md)
 - [O51: a lagging host received each byte twice](bugs/archive/O51-each-byte-twice.md)
 - [A deleted directory was not rebuilt, and history kept the last inodes](bugs/archive/O6-lock-and-inodes.md)
+- [O61: a former delegate's spool files stay (open)](bugs/archive/O61-spool-files-stay.md)
 - [Two small wrong answers of the commands](bugs/archive/W10-safe-to-stop-and-evict.md)
 - [W11: the abandoned end of the backup's own generation joined](bugs/archive/W11-abandoned-end-of-a-generation.md)
 - [W12: `status` called both members of a group of two safe to stop](bugs/archive/W12-pair-safe-to-stop.md)
@@ -274,7 +275,7 @@ One file for each design decision, and for each bug. An id can name several bugs
 - [A host behind one delayed link kept the only leaf](bugs/flow/O33-sole-accuser-keeps-the-leaf.md)
 - [A starved or distant leader kept leading](bugs/flow/O41-slow-leader.md)
 - [Quiet senders waited behind large messages](bugs/flow/O42-large-messages.md)
-- [Hosts do not catch up after a capped link (open)](bugs/flow/O48-no-catch-up-on-narrow-links.md)
+- [Hosts do not catch up after a capped link](bugs/flow/O48-no-catch-up-on-narrow-links.md)
 - [A joiner that lagged by 5 s never entered the view](bugs/flow/O5-lagging-joiner.md)
 - [A rise of the round trip throttled an almost idle group](bugs/flow/O52-round-trip-lowers-the-floor.md)
 - [A deposed delegate refused sends with a false `NO_MAJORITY`](bugs/flow/W35-deposed-delegate-refuses-sends.md)

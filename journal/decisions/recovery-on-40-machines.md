@@ -93,3 +93,61 @@ One run changed a setting every 6 s. Each cell has the two or three periods of t
 ## The second set
 
 The questions: do the spool, the pipelined reads and the late senders' releases shorten the tail under real steal time? Are H110, H111 and H112 gone? Does the group restart after `baton shutdown`?
+
+The median machine lost 1 to 2% of its CPU time, and the worst 25 to 51%. Machine 12 needed over twice the CPU time of the others until the rejoins, and not afterwards.
+So this set is quieter than the first, and each compares only with its own limit. The changes ran together; the journal files of each have what it gains by itself.
+
+### Where the time goes
+
+`forty_hosts.json` with its swaps, at bada88ff. The last host is machine 12, but for the sync.
+
+| ms | p50: half of the hosts | 90% | The last | p99: half | 90% | The last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Queueing | 8.4 | 9.3 | 12 | 25 | 27 | 120 |
+| Multicast | 7.2 | 10.5 | 43 | 25 | 37 | 924 |
+| Ordering | 12.7 | 14.2 | 15 | 39 | 45 | 2,197 |
+| Vote | 13.8 | 14.3 | 655 | 30 | 33 | 2,491 |
+| Sync, of which the disk took 1.4 | 0.1 | 8.0 | 8.6 | 18 | 22 | 25 |
+| Delivery | 1.1 | 1.8 | 2,559 | 5 | 11 | 9,871 |
+| **All messages** | 47 | 57 | 5,838 | **98** | **109** | 10,737 |
+| The same in the control run | 40 | 47 | 21,877 | 91 | 101 | 26,844 |
+| Another seed, at 543a51fc | 50 | 57 | 79 | 100 | 122 | 312 |
+| The limit: before, after, and after the other seed | 20, 19, 19 | 20, 19, 20 | 28, 21, 21 | 56, 38, 32 | 80, 43, 35 | 232, 59, 39 |
+
+| Cores, and in brackets the wait for one | The median machine | Machine 12 |
+| --- | --- | --- |
+| Protocol threads | 0.39 | 0.89 (1.2) |
+| Callbacks | 0.56 | 1.63 (4.5) |
+| Codec, TLS handshakes and background | 0.25 | 0.23 (0.7) |
+| Senders | 0.21 | 0.44 (2.0) |
+| Compilers | 0.14 | 0.68 (3.5) |
+| Stolen | 0.1 | 1.2 |
+| Idle | 5.7 | 1.1 |
+| Sent, MB/s | 47 | 3 |
+
+Machine 12 skipped once, received 2.9 GB in all, which is the stream once, and had no takeover. It fell 11 s behind after the first jar, and then gained 0.2 s a second. Its own messages no longer set the others' p99.
+
+The first jar raised the median host's p99 from the control's 91 ms to 127. With the other seed, it rose from 98 ms just before to 108. The later swaps added 3 to 42 ms, and 3 to 32.
+
+### Recovery
+
+| Scenario | Result |
+| --- | --- |
+| `full_restart_400` | Sends were accepted after 11.9 s, and all 400 were back after 13.1 s. Every invariant and limit held |
+| `baton shutdown`, 64 MiB of state, 2,000/s | All 400 were in the first view after 16.8 s. Every invariant and limit held |
+| `partitions_400`, the even split | 9, 119, 153, 246 and 312 thousand messages in the five seconds after the majority's return. The heal was commanded 1.1 s before that return |
+| The leader's third is cut off | A stall of 1.0 s, and removed after 2.3 s. The checker, which knew nothing of the partition, failed only `rejoin_as_new_member`, because the cut-off members ended after the heal |
+| `mass_rejoin_400`, ten hosts | Removed after 2.3 s. All were current 4 to 8 s after their start |
+| 17 hosts | Removed after 2.0 s, with the full rate in the same second. 16 were current 4 to 30 s after their start, and one with 35% steal time after 38 s, which missed the file's 30. Every invariant held, and nobody was evicted |
+
+The run of `idle_restart_stateless_400` was not repeated.
+
+## What stands in the way
+
+| Obstacle | Measurement |
+| --- | --- |
+| A host whose CPUs barely carry the live traffic has nothing left to catch up with | Machine 12 used 6.9 of 8 cores with its steal time, of which the compilers took 0.7, for code that the warm-up does not run |
+| The median is 2.4 times the limit's | 47 against 19 ms. Queueing and ordering took 21 ms here, and 8 on the first set. Both wait for the batch interval, which follows the speed of the leader's machine. We did not record it in this run |
+| A heal takes four seconds | All 20 nodes of the far side were demoted, so the others relayed over 100 MB/s each. The demotion does not know that the leader had no majority (O58) |
+| A swap adds up to 42 ms | Not profiled. Each step of a swap changes the group's state, which costs a simulated delegate of 400 members about 5 ms |
+| A delegate needs more than 256 MB | Its anonymous memory was 320 to 380 MB when healthy, and up to 760 MB on machine 12 |

@@ -14,15 +14,18 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import org.baton.core.memory.NodeRegion;
 import org.baton.core.memory.NodeSpool;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
+@Isolated("one case changes java.io.tmpdir")
 class SpoolStorageTest {
   private static final int BATCH_BYTES = 3 << 20;
 
@@ -51,6 +54,25 @@ class SpoolStorageTest {
     assertBatchesAreReadable(reader, 3);
     members.getLast().close();
     assertThat(spoolPath).doesNotExist();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "O61: a former delegate's files stay in a temporary directory of its own",
+      failure = "(?s).*Expecting path:.*\\.spool.*not to exist.*")
+  void delegateWithItsOwnTemporaryDirectoryLeavesNoFiles(@TempDir Path ownDirectory)
+      throws IOException {
+    String sharedDirectory = System.setProperty("java.io.tmpdir", ownDirectory.toString());
+    try {
+      addBatches(addMember(true).createNode().getSpool(), 3);
+    } finally {
+      System.setProperty("java.io.tmpdir", sharedDirectory);
+    }
+    assertThat(addMember(true).attachToNode(nodeId)).isPresent();
+
+    members.forEach(NodeDirectory::close);
+
+    assertThat(ownDirectory.resolve(spoolPath.getFileName())).doesNotExist();
   }
 
   @Test
